@@ -33,18 +33,45 @@ func (s Site) Place(b Boot) (string, *Blocker) {
 	if blocker != nil {
 		return "", blocker
 	}
-	best := slices.MinFunc(hosts, func(x, y *node) int {
-		return cmp.Or(
-			trueFirst(x.seemsToRun(&b.VM), y.seemsToRun(&b.VM)),
-			trueFirst(x.Name == b.Home, y.Name == b.Home),
-			cmp.Compare(x.Health, y.Health),
-			trueFirst(!x.isLastResort(), !y.isLastResort()),
-			trueFirst(!s.p.spoilsHole(b.VM.Memory, x), !s.p.spoilsHole(b.VM.Memory, y)),
-			cmp.Compare(y.roomForMore(&b.VM), x.roomForMore(&b.VM)),
-		)
-	})
+	best := slices.MinFunc(hosts, func(x, y *node) int { return s.compare(&b, x, y) })
 	best.book(&b.VM, 1)
 	return best.Name, nil
+}
+
+// compare puts the better host for a boot first.
+func (s Site) compare(b *Boot, x, y *node) int {
+	return cmp.Or(
+		trueFirst(x.seemsToRun(&b.VM), y.seemsToRun(&b.VM)),
+		trueFirst(x.Name == b.Home, y.Name == b.Home),
+		cmp.Compare(x.Health, y.Health),
+		trueFirst(!x.isLastResort(), !y.isLastResort()),
+		trueFirst(!s.p.spoilsHole(b.VM.Memory, x), !s.p.spoilsHole(b.VM.Memory, y)),
+		cmp.Compare(y.roomForMore(&b.VM), x.roomForMore(&b.VM)),
+	)
+}
+
+// Park books one of some open hosts for a VM that is stopped, and may be started there later. That is the
+// best host that could boot it now. If none could, the VM still gets a host, since it takes no room yet.
+func (s Site) Park(vm fleet.Spec, hosts []string) string {
+	b, m := &Boot{VM: vm}, &Transfer{Job: &Job{}, VM: vm}
+	best := slices.MinFunc(hosts, func(first, second string) int {
+		x, y := s.p.node(first), s.p.node(second)
+		return cmp.Or(
+			trueFirst(s.p.stillGood(m, x), s.p.stillGood(m, y)),
+			trueFirst(x.Memory >= vm.Memory, y.Memory >= vm.Memory),
+			trueFirst(x.keepsApart(m), y.keepsApart(m)),
+			s.compare(b, x, y),
+		)
+	})
+	s.Book(vm, best)
+	return best
+}
+
+// Book counts a VM as if it ran on a host.
+func (s Site) Book(vm fleet.Spec, host string) {
+	if n := s.p.nodes[host]; n != nil {
+		n.book(&vm, 1)
+	}
 }
 
 // Hosts names all the hosts that would do for a boot.

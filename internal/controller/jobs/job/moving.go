@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -361,6 +362,9 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	}
 	t.Failures++
 	s.throttle.noteFailure(a.From, a.To)
+	if report.DestinationFailed {
+		t.failedAt = append(slices.Clone(t.failedAt[max(len(t.failedAt)-keptAttempts, 0):]), a.To)
+	}
 	path := health.Path{From: a.From, To: a.To}
 	didNotConverge := !report.DestinationFailed && a.HasReport() && report.Sent > 0
 	if didNotConverge {

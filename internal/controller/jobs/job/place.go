@@ -57,6 +57,7 @@ type placedTask struct {
 	task       *Task
 	was        whereabouts
 	unsuitable map[string]string
+	failedAt   []string
 }
 
 type whereabouts struct {
@@ -89,7 +90,7 @@ func (s *State) placeIfDue(t turn) {
 	p.view, p.moves = t.view.copyHosts(), plan.Clone(Moves(booked))
 	avoided := s.health.Avoided(t.now)
 	for i, task := range booked {
-		p.tasks = append(p.tasks, placedTask{task, task.whereabouts(), task.unsuitable()})
+		p.tasks = append(p.tasks, placedTask{task, task.whereabouts(), task.unsuitable(), task.failedAt})
 		p.moves[i].Barred = task.barred(avoided[task.From])
 	}
 	allowExtraMoves(booked, p.moves, t.now)
@@ -132,7 +133,7 @@ func (p *Placement) Plan() {
 	fallback := plan.Clone(p.moves)
 	hosts := p.view.Fleet
 	blockers := plan.Place(hosts, p.moves)
-	if endangered := countEndangered(p.view.Fleet, p.moves); len(blockers)+endangered > 0 {
+	if endangered := p.countEndangered(p.view.Fleet, p.moves); len(blockers)+endangered > 0 {
 		recovered, anySilent := p.view.AssumeAnswering(func(host string) bool {
 			since, silent := p.view.SilentSince[host]
 			return !silent || p.at.Sub(since) < silentHostGrace
@@ -142,7 +143,7 @@ func (p *Placement) Plan() {
 				m.Barred = p.tasks[i].unsuitable
 			}
 			fewer := plan.Place(recovered, fallback)
-			if p.usesUnhealthy = cmp.Or(len(fewer)-len(blockers), countEndangered(recovered, fallback)-endangered) < 0; p.usesUnhealthy {
+			if p.usesUnhealthy = cmp.Or(len(fewer)-len(blockers), p.countEndangered(recovered, fallback)-endangered) < 0; p.usesUnhealthy {
 				hosts, p.moves, blockers = recovered, fallback, fewer
 			}
 		}
@@ -154,10 +155,14 @@ func (p *Placement) Plan() {
 	}
 }
 
-// countEndangered counts the queued moves to hosts that keep failing.
-func countEndangered(hosts plan.Fleet, moves []*plan.Transfer) (n int) {
-	for _, m := range moves {
-		if m.Stage == plan.Queued && m.To != "" && hosts[m.To].Health == plan.Failing {
+// countEndangered counts the queued moves to hosts that keep failing, or that keep failing that VM. A
+// host can refuse every move and yet answer every poll, as when its libvirtd is dead.
+func (p *Placement) countEndangered(hosts plan.Fleet, moves []*plan.Transfer) (n int) {
+	for i, m := range moves {
+		failedAt := p.tasks[i].failedAt
+		first := slices.Index(failedAt, m.To)
+		failedAgain := first >= 0 && slices.Contains(failedAt[first+1:], m.To)
+		if m.Stage == plan.Queued && m.To != "" && (hosts[m.To].Health == plan.Failing || failedAgain) {
 			n++
 		}
 	}

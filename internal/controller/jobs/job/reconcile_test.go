@@ -248,6 +248,9 @@ func TestStories(t *testing.T) {
 			starts, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"},
 			{change: func(s *story) { s.sends(0, 4*time.Second) }}, {change: func(s *story) { s.sends(0, limits.Cut) }, want: "cancel"},
 		}},
+		{"a host that keeps refusing is no better than one that keeps crashing", drain(), []step{
+			{change: crashes("r2h0", 2), want: "start to r1h0"}, {change: breaks}, {after: 2 * time.Second, want: "start to r1h0"}, {change: breaks, want: "start to r2h0"},
+		}},
 		{"a move that failed for its VM's sake returns to its copy", drain(), []step{
 			starts, {change: func(s *story) { s.hosts["r2h0"].Memory *= 8 }}, {change: aborts}, {after: firstRetryDelay, want: "start to r1h0"},
 		}},

@@ -45,6 +45,8 @@ type Task struct {
 	lastObstacle string // why the latest attempt that met an incompatible host failed
 	wastedCopies int    // how many such attempts had sent memory
 
+	failedAt []string // the destinations that were blamed for its latest failures; replaced, and never changed
+
 	// See excuseDestination.
 	excused fleet.Bytes
 	flapsTo string // the host whose path has carried part of a retry, and then failed again
