@@ -195,7 +195,13 @@ func (s *State) recordHome(j *Job, vm string, v *View) {
 	here := v.VMs[vm].Host
 	if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(here) }); i >= 0 {
 		by := j.maintenances[i]
-		s.book.Leave(by, vm, here, func(host string) bool { return v.heldByAnother(host, by.Name) || s.isReturningTo(host) })
+		s.book.Leave(by, vm, here, func(host string) bool {
+			own := by // or another of the job's, which is emptying that host as well
+			if k := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(host) }); k >= 0 && !by.Has(host) {
+				own = j.maintenances[k]
+			}
+			return v.heldByAnother(host, own.Name) || s.isReturningTo(host)
+		})
 	}
 }
 
