@@ -1,8 +1,14 @@
 package machine
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -14,9 +20,19 @@ import (
 // In a scenario with domains, each of the racks' hosts runs libvirt for as long as it has power.
 // Like the host's kernel, that daemon is not struck by a fault of the agent.
 
+const libvirtState = "/var/lib/libvirt"
+
+// hideMachinesLibvirt keeps what the lab's agents write there from this machine's own domains, and from other labs.
+var hideMachinesLibvirt = sync.OnceValue(func() error {
+	return cmp.Or(os.MkdirAll(libvirtState, 0o755), unix.Mount("tmpfs", libvirtState, "tmpfs", 0, ""))
+})
+
 // startLibvirt needs n.mu. It does not wait for the daemon, and nor does the host's agent.
 func (n *node) startLibvirt() (err error) {
 	if n.HasLibvirt {
+		if err := hideMachinesLibvirt(); err != nil {
+			return fmt.Errorf("hide this machine's %s from the lab: %w", libvirtState, err)
+		}
 		host := libvirtd.Host{Disk: filepath.Join(n.disk(), "libvirt"), Hook: libvirt.MarkersIn(n.disk()).Hook(), Witness: n.WitnessDir()}
 		n.awaitLibvirt, err = libvirtd.Daemon(n.Name).Launch(host, n.start)
 	}

@@ -127,11 +127,12 @@ func checkNoSavedMemory(offer Offer) error {
 	if err != nil {
 		return err
 	}
-	path := savedMemories + filepath.Base(definition.xml.Name) + ".save"
-	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("it has saved memory of %s, which its next start would restore over newer disks; delete %s", definition.xml.Name, path))
+	path := savedMemory(filepath.Base(definition.xml.Name))
+	info, err := os.Lstat(path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && info.IsDir() { // see ForbidStarts
+		return nil
 	}
-	return nil
+	return cmp.Or(err, fmt.Errorf("it has saved memory of %s, which its next start would restore over newer disks; delete %s", definition.xml.Name, path))
 }
 
 // MarkIfLasting marks this host's refusal of a domain as [fleet.Incompatible]. It does not mark a
