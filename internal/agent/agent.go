@@ -177,6 +177,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	go routes.Run(ctx)
 	if kernel, isReal := kernel.(realKernel); isReal {
 		go kernel.Tend(ctx, node.Log)
+		node.Check(kernel.CheckTunnel)
 		go configureGuests(ctx, kernel.Forwarder, node.Log)
 		go releaseMemoryAfter(ctx, routes.Synced())
 		go releaseMemoryWhenIdle(ctx, mover.vms)

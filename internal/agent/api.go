@@ -327,7 +327,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			err = disk.CheckBoot(a.guestDirs, guest.Disk, guest.DiskID, record.VM.DiskGeneration)
 		}
 		if err == nil {
-			err = a.kernel.CheckMTUs(record.VM.NICs())
+			err = a.kernel.CheckPorts(record.VM.NICs())
 		}
 		if err != nil {
 			obstacles[name] = err.Error()

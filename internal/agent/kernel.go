@@ -25,7 +25,7 @@ type Kernel interface {
 	SetPushKey(push.Key) error
 	Push(to netip.Addr, payloads [][]byte) error
 	LinkMTU() uint32
-	CheckMTUs([]fleet.NIC) error
+	CheckPorts([]fleet.NIC) error
 }
 
 // A Platform is what an agent runs on: a real host, or one of the thousands that a lab can model.

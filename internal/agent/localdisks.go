@@ -166,7 +166,7 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 // expectStopped checks the set that a stopped VM's host offers, and returns the one that this host is to fill.
 func (a *api) expectStopped(ctx context.Context, vm fleet.VM, move string, encoded []byte) (set localdisk.Set, admit localdisk.Admit, err error) {
 	var offered localdisk.Set
-	if err := cmp.Or(json.Unmarshal(encoded, &offered), a.kernel.CheckMTUs(vm.NICs())); err != nil {
+	if err := cmp.Or(json.Unmarshal(encoded, &offered), a.kernel.CheckPorts(vm.NICs())); err != nil {
 		return set, nil, err
 	}
 	if vm.DisksID() != offered.ID || len(offered.Files) == 0 {

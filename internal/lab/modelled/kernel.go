@@ -114,7 +114,7 @@ func (*kernel) Counters() (map[string]uint64, error)             { return nil, n
 func (*kernel) SetPushKey(push.Key) error                        { return nil }
 func (*kernel) Push(netip.Addr, [][]byte) error                  { return nil }
 func (*kernel) LinkMTU() uint32                                  { return linkMTU }
-func (*kernel) CheckMTUs([]fleet.NIC) error                      { return nil }
+func (*kernel) CheckPorts([]fleet.NIC) error                     { return nil }
 
 func (*kernel) AttachDomain(int, fleet.NIC, func() error) (localvm.Port, error) {
 	return nil, ErrNoPackets

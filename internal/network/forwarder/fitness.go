@@ -19,9 +19,9 @@ type fitness struct {
 	broken error
 }
 
-// CheckMTUs fails if the host could not carry the packets of new ports, because of its MTU or its
+// CheckPorts fails if the host could not carry the packets of new ports, because of its MTU or its
 // tunnel. It is not for a port that exists, so that a running VM is never cut off by a check.
-func (f *Forwarder) CheckMTUs(nics []fleet.NIC) (err error) {
+func (f *Forwarder) CheckPorts(nics []fleet.NIC) (err error) {
 	now := f.becomeFit()
 	for _, nic := range nics {
 		err = cmp.Or(err, now.broken, f.checkMTU(now.way, nic))

@@ -43,13 +43,13 @@ func TestAHostWhoseTunnelCannotBeMendedTakesNoVM(t *testing.T) {
 	a, _, _ := newHosts(t)
 	a.sh("ip link delete ferry0; ip link add rival up type vxlan external dstport 4789")
 	_, _, errTAP := a.NewTAP(vm)
-	for _, err := range []error{errTAP, a.CheckMTUs([]fleet.NIC{vm}), a.CheckTunnel(), a.mend()} {
+	for _, err := range []error{errTAP, a.CheckPorts([]fleet.NIC{vm}), a.CheckTunnel(), a.mend()} {
 		if err == nil || !strings.Contains(err.Error(), "the tunnel ferry0") {
 			t.Errorf("with another device on the tunnel's port, the host says: %v", err)
 		}
 	}
 	a.sh("ip link delete rival")
-	must.Do(t, a.CheckMTUs([]fleet.NIC{vm}))
+	must.Do(t, a.CheckPorts([]fleet.NIC{vm}))
 	must.Do(t, a.CheckTunnel())
 }
 

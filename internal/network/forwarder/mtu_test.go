@@ -43,13 +43,13 @@ func TestAHostWithEthernetsDefaultMTURefusesTheDefaultNetwork(t *testing.T) {
 			uplink, nics := must.Get(a.links.LinkByName("eth0")), []fleet.NIC{vm}
 			must.Do(t, a.links.LinkSetMTU(uplink, fleet.DefaultMTU))
 			_, _, errTAP := a.NewTAP(vm)
-			for _, err := range []error{errTAP, a.CheckMTUs(nics)} {
+			for _, err := range []error{errTAP, a.CheckPorts(nics)} {
 				if err == nil || !strings.Contains(err.Error(), "needs 1550 between hosts, but eth0") {
 					t.Errorf("a port of the default network gives: %v", err)
 				}
 			}
 			must.Do(t, a.links.LinkSetMTU(uplink, fleet.DefaultMTU+fleet.TunnelOverhead))
-			must.Do(t, a.CheckMTUs(nics))
+			must.Do(t, a.CheckPorts(nics))
 			a.boot(vm)
 		})
 	}

@@ -45,7 +45,7 @@ const noTAP = -1
 // Ethernet frame at a time. The TAP lasts until the port and every copy of the
 // file are closed.
 func (f *Forwarder) NewTAP(nic fleet.NIC) (*Port, *os.File, error) {
-	if err := f.CheckMTUs([]fleet.NIC{nic}); err != nil {
+	if err := f.CheckPorts([]fleet.NIC{nic}); err != nil {
 		return nil, nil, err
 	}
 	frames := max(tapFrames*usualMTU/max(nic.Network.OrDefault().MTU, usualMTU), leastTAPFrames)
@@ -111,7 +111,7 @@ func (f *Forwarder) AttachForeignTAP(ifindex int, nic fleet.NIC, handOver func()
 func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
 	var guest kernelGuest
 	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) != nil {
-		return cmp.Or(f.checkIsSpare(link), f.CheckMTUs([]fleet.NIC{nic}))
+		return cmp.Or(f.checkIsSpare(link), f.CheckPorts([]fleet.NIC{nic}))
 	}
 	if guest.Key != keyOf(location.KeyOf(nic)) {
 		return fmt.Errorf("that interface belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))

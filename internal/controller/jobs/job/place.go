@@ -233,7 +233,7 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 		}
 	}
 	b, blocked := p.blockers[planned]
-	if task.tooHot = blocked && b.Kind == plan.Policy; blocked {
+	if task.tooHot = blocked && b.Kind == plan.Policy && !task.Parent.isHeldBack(); blocked {
 		task.MarkBlocked(b.Reason, now)
 		if b.Kind == plan.Policy && task.Profiled {
 			task.Profiled = false

@@ -157,13 +157,20 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	}
 }
 
+// isHeldBack reports whether an operator has paused the job, or lowered its cap since the order. That
+// may be for a moment, and is no reason to restart a VM.
+func (j *Job) isHeldBack() bool {
+	ordered := fleet.Rate(j.Order.GetBandwidth())
+	return j.Paused || j.Limit != 0 && (ordered == 0 || j.Limit < ordered)
+}
+
 const doesNotConverge = "its moves do not converge"
 
 // restartAsLastResort plans a restart for a VM whose moves have failed to converge, once no time is
 // left for another. It reports whether it has.
 func (s *State) restartAsLastResort(task *Task, now time.Time) bool {
 	left := task.Parent.AnswerBy().Sub(now)
-	if _, needs := task.graceWithin(left); !task.mayRestart() || task.Setbacks == 0 || task.Parent.Paused || needs > left {
+	if _, needs := task.graceWithin(left); !task.mayRestart() || task.Setbacks == 0 || task.Parent.isHeldBack() || needs > left {
 		return false
 	}
 	task.forLimits = true
