@@ -16,3 +16,4 @@ It costs each boot of a labelled domain one question to libvirt, and one write o
 A domain that is released, carried by hand to a host that it has never been on, and adopted anew gets no label. If the store then restarts while it is stopped, its boot is refused until the old host's label is deleted.
 
 `TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn` and `TestSupersedeKeepsACopyThatAnOperatorGaveUp` show it.
+The first failed without the fix. Each has passed once.

@@ -11,3 +11,4 @@ An operator's link keeps the file, and a move that needs its path is refused. No
 The first plan was to refuse the boot of a file with both names. But `--new-disk` has by then made the spare useless in the ledger, so the refusal would have cost the only copy too.
 
 `TestASpareThatAnOperatorHasLinkedKeepsThatName` and `TestASpareThatAVMHasOpenIsNeitherDeletedNorOverwritten` show it.
+Both failed without the fix, and have passed twice with it.

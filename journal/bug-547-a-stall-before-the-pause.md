@@ -16,3 +16,4 @@ Fixed in part. While a domain's local disk is followed, a stall of its shared di
 A round now waits until the storage of the domain's other writable images has answered a `statfs`. A stall that begins during a round's few commands still stops the guest, and so does one of a block device or a network disk.
 
 Separate commands in place of the transaction were considered. From QEMU 8 on, adding the node that holds the bits takes the graph's lock, which also waits for every request. That was not tried.
+No test covers this half. The review's script passed once.

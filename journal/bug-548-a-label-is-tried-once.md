@@ -9,3 +9,4 @@ A source that could not take its disk back after an abort never tried again, and
 The same loop repeats the removal of a domain's log of writes, which was also tried only once.
 
 `TestALabelIsTriedAgainUnlessItRefuses`, `TestADiskIsTakenBackOnceItsLabelCanBeWritten` and `TestALogThatCannotBeEndedIsTriedAgain` show it.
+The last two failed without the fix. None has been repeated under load.

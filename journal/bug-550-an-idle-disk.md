@@ -8,3 +8,4 @@ The watchdog now ends a copy only during a step. An idle source also asks for a 
 Reading the link all the time was considered. The destination's signs of life would then hide a stall of the source's own drive.
 
 `TestACopyDoesNotStallWhileItsGuestWritesNothing` shows it.
+It failed without the fix, and has passed twice with it.

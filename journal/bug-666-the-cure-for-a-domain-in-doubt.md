@@ -11,3 +11,4 @@ and would have let a waiting `virsh start` through. If the agent dies in between
 A domain whose disks are `leaving` is not deleted. The refusal names the host to bring back, and `--lose-writes`.
 
 `TestADomainInDoubtThatIsDeletedKeepsItsTPMAndItsDisks` shows both.
+It has passed once, and has not been run without the fix.

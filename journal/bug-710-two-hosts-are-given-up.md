@@ -12,3 +12,4 @@ If the disk has since gone on to a third host, the waiting copy is abandoned ins
 The outdated copy keeps its live label and its name. Ferry does not boot it, and an operator must delete it before the VM can move there.
 
 `TestOfTwoCopiesThatAnOperatorHasChosenInTurnTheLaterPrevails` shows it. No test covers the third host.
+The test failed without the fix, and has passed once with it.

@@ -37,3 +37,4 @@ A write that is undone between two rounds can leave the copy with a leaked clust
 
 `TestAFocusedLogOfQEMUListsLittleOfALargeImage` failed without the flush, and without the search for lazy counts. `TestAFocusedLogOfQEMUNoticesAPull` failed without the look at the graph.
 `TestAFocusedLogKeepsACopyOfAnyQcow2ImageOfQEMU` copies fifteen kinds of image, and `TestADomainWithALargeQcow2ImageMoves` moves 2 TiB there and back.
+The last has passed once, and has not been run without the fix. All ran only on QEMU 7.2.
