@@ -11,6 +11,14 @@ Independent reviews of libvirt's connector, the operator's tools and the core re
 | 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. |
 | 674 | 2 | A drain over a path that flaps stayed at 46%, tried both destinations, and ended `partial`. `TestADrainFinishesOverAPathThatFlaps` showed it under load. The cause is not known. |
 
+Independent reviews of this round's fixes found these. Nobody has tried to fix them.
+
+| Bug | Rank | What happens |
+| --- | --- | --- |
+| 694 | 1 | An evacuation boots an old image if the share refused writes, the agent was down, and the operator then pivoted to another image. QEMU ignores a failed write to the log of images, so its mark stays last. This is the rest of bug 321. |
+| 695 | 2 | The log of images stays on a share that the domain's disks have left. If that share stalls, a move freezes the guest for the whole stall. If it refuses writes, the domain cannot start. |
+| 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. |
+
 These causes are from reading the code.
 
 | Bug | Cause |

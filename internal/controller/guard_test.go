@@ -99,6 +99,7 @@ func TestBreakingIn(t *testing.T) {
 		"no certificate":                       d.admits(showing(nil), "POST", api+"SubmitJob", drain),
 		"an operator of another cluster":       d.admits(showing(newDoor(t).identity(pki.Operator)), "POST", api+"SubmitJob", drain),
 		"a viewer who says dry_run elsewhere":  d.admits(showing(d.identity(pki.Viewer)), "POST", api+"SteerJob", `{"cancel": true, "order": {"dry_run": true}}`),
+		"a viewer who cancels a job":           d.admits(showing(d.identity(pki.Viewer)), "POST", api+"SteerJob", `{"cancel": true}`),
 		"a web site, in an operator's browser": d.admits(operator, "POST", api+"SubmitJob", drain, "Sec-Fetch-Site", "cross-site"),
 		"a link, in an operator's browser":     d.admits(operator, "GET", api+"SubmitJob?encoding=json&message={}", ""),
 	} {

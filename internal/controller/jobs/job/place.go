@@ -233,7 +233,10 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 		}
 	}
 	b, blocked := p.blockers[planned]
-	if task.tooHot = blocked && b.Kind == plan.Policy && !task.Parent.isHeldBack(); blocked {
+	if task.tooHotSince = cmp.Or(task.tooHotSince, now); !blocked || b.Kind != plan.Policy || task.Parent.isHeldBack() {
+		task.tooHotSince = time.Time{}
+	}
+	if blocked {
 		task.MarkBlocked(b.Reason, now)
 		if b.Kind == plan.Policy && task.Profiled {
 			task.Profiled = false

@@ -54,7 +54,8 @@ type restartPlan struct {
 	wasRestarting bool // by this leader or the last
 	wasRebooted   bool // this leader has had it shut down
 	forLimits     bool // this leader has planned it because no move would keep the VM's limits
-	tooHot        bool // the latest placement has found every path too slow for the VM
+
+	tooHotSince time.Time // zero unless the latest placement has found every path too slow for the VM
 }
 
 func (t *Task) restartIsAllowed() bool {
@@ -147,7 +148,7 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	case task.Parent.Ahead:
 	case task.Setbacks >= maxSetbacks:
 		why, task.forLimits = cmp.Or(task.LastFailure, doesNotConverge), true
-	case task.tooHot && task.Blocked() && t.now.Sub(task.BlockedSince) > tooHotFor:
+	case !task.tooHotSince.IsZero() && task.Blocked() && t.now.Sub(task.tooHotSince) > tooHotFor:
 		why, task.forLimits = task.Reason, true
 	default:
 		why = task.whyNoHostIsLeft(t.view)

@@ -121,6 +121,12 @@ func TestAWriteFailsWithItsReadUnderTheNextKeeperToo(t *testing.T) {
 			t.Fatalf("after a pause had returned %d reads, the write of block %d gave %v", queued, block, err)
 		}
 	}
+
+	failRead(0)
+	d.WentDirect()
+	next = inherit(t, d, d.fileSystem)
+	must.Do(t, next.TakeOver(t.TempDir()))
+	must.Do(t, next.write(0, sector, 0))
 }
 
 func TestEachWriteIsReturnedOnceIfTheListOfUnreadBlocksWasFull(t *testing.T) {
