@@ -109,13 +109,14 @@ func (l *loader) greet(channel *stream.Conn) (receiving *domain.Receiving, err e
 		return nil, err
 	}
 	if len(layout.Blocks) == 0 {
-		l.vm.Domain().Staged().Close() // QEMU cannot use a spare
+		l.vm.Domain().Staged().Drop() // QEMU cannot use a spare
 	}
 	var offer libvirt.Offer
 	err = answer(channel, &offer, func() (cookie []byte, err error) {
 		if receiving, err = l.vm.ReceiveDomain(offer); err != nil {
 			return nil, err
 		}
+		l.vm.ExpendQEMU(receiving.Pid)
 		go l.awaitLoad(receiving.Loaded)
 		return receiving.Cookie, nil
 	})
@@ -161,7 +162,7 @@ func (l *loader) expectPages(layout stream.Layout) error {
 	}
 	var blocks []pages.Block
 	for i, store := range stores {
-		blocks = append(blocks, pages.Block{Name: layout.Blocks[i].Name, Size: sizes[i], Reader: store, Writer: store, IsHole: store.IsHole})
+		blocks = append(blocks, pages.Block{Name: layout.Blocks[i].Name, Size: sizes[i], Reader: store, Writer: l.vm.Guarded(store), IsHole: store.IsHole})
 	}
 	sink, err := pages.NewBlocks(blocks...)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/cputime"
 	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/oom"
 )
 
 // A move is one attempt to receive a VM. It feeds a handover.Destination its
@@ -41,11 +42,12 @@ type move struct {
 
 	noteDiscarded func(id string)
 
-	inbox      localvm.Inbox
-	messages   chan message
-	overdue    *time.Timer
-	keeperGone <-chan struct{} // nil once it has been noticed
-	settled    chan struct{}   // closed when the ledger gives the VM to this host
+	inbox       localvm.Inbox
+	messages    chan message
+	overdue     *time.Timer
+	keeperGone  <-chan struct{} // nil once it has been noticed
+	memoryFreed <-chan struct{} // likewise
+	settled     chan struct{}   // closed when the ledger gives the VM to this host
 
 	link         *stream.Link          // on which the source last spoke
 	paused       stream.Message        // what the source said of its last pass
@@ -66,7 +68,7 @@ func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination
 	return &move{
 		ctx: ctx, move: named, machine: machine, vm: vm, transfer: received, log: vm.Log().With("move", named.ID), noteDiscarded: noteDiscarded,
 		inbox: localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
-		keeperGone: vm.Gone(),
+		keeperGone: vm.Gone(), memoryFreed: vm.MemoryFreed(),
 	}
 }
 
@@ -182,6 +184,11 @@ func (m *move) nextEvent() (handover.Event, error) {
 		m.unwanted.Store(true) // the kernel may have killed it for want of memory
 		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.CauseOfDeath()))
 		return handover.Failed{}, nil
+	case <-m.memoryFreed:
+		m.memoryFreed = nil
+		m.unwanted.Store(true)
+		m.noteError(oom.ErrFreed)
+		return handover.Failed{}, nil
 	case <-m.ctx.Done():
 		return nil, m.ctx.Err()
 	}
@@ -223,7 +230,10 @@ func (m *move) do(action handover.Action) error {
 
 // commit is the point of no return, unless the copy turns out to have failed.
 func (m *move) commit(label handover.Label) error {
-	err := m.vm.Commit(label)
+	err := m.vm.KeepMemory()
+	if err == nil {
+		err = m.vm.Commit(label)
+	}
 	if err == nil {
 		m.reached(trace.Event{Phase: trace.Committed})
 		return m.step(handover.CommitResult{Taken: true})

@@ -47,7 +47,8 @@ type Copy struct {
 
 	leavesSpare bool     // see Discard
 	salvaged    *os.File // see discardDomain
-	hasClaimed  bool     // the ledger has agreed, at some time, that the VM runs here
+	expendable  expendable
+	hasClaimed  bool // the ledger has agreed, at some time, that the VM runs here
 
 	historian     historian
 	rhythmNotedAt time.Time

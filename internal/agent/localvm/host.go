@@ -268,7 +268,12 @@ func (h *Host) Stage(ctx context.Context, spec fleet.Spec, inUse fleet.Bytes, la
 	var holds fleet.Bytes
 	if spare != nil {
 		memory = spare.memory.File
-		defer memory.Close()
+		defer func() {
+			if err != nil {
+				spare.free()
+			}
+			memory.Close()
+		}()
 		holds, _ = spare.memory.Allocated() // or else all the memory must be free
 	}
 	waiting, cancel := context.WithTimeout(ctx, roomTimeout)
@@ -280,6 +285,11 @@ func (h *Host) Stage(ctx context.Context, spec fleet.Spec, inUse fleet.Bytes, la
 	c, err = h.launch(ctx, spec, fleet.Staged, Label{Label: label}, memory)
 	if err != nil {
 		return nil, false, fmt.Errorf("%s cannot run %s: %w", h.config.Self.Name, spec.Name, err)
+	}
+	if spare != nil {
+		c.expendable.guard = spare.guard
+	} else {
+		h.guardMemory(c)
 	}
 	return c, spare != nil, nil
 }
@@ -361,6 +371,9 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 			finishMove()
 			go c.learnWarmUp(h.ctx)
 		}
+		if c.State().Gate == fleet.Running {
+			c.expendable.guard.Close()
+		}
 		c.serve(h.ctx, finishMove != nil, h.claimRounds)
 		if h.ctx.Err() == nil {
 			h.remove(c)
@@ -379,7 +392,8 @@ func (h *Host) remove(c *Copy) {
 		c.log.Warn("cannot close the VM's port", "error", err)
 	}
 	freed := func() {}
-	if !c.leavesSpare || !h.keepSpare(c) {
+	leftSpare := c.leavesSpare && h.keepSpare(c)
+	if !leftSpare {
 		freed = h.room.vacate(c.spec)
 	}
 	close(c.removed)
@@ -389,6 +403,9 @@ func (h *Host) remove(c *Copy) {
 	}
 	h.doubtKept(c.spec.Name) // a copy that has died in a move may leave the VM on another host
 	wait.Wake(h.keeperEnded)
+	if !leftSpare {
+		c.freeGuarded()
+	}
 	c.holder.Close()
 	freed()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/memory"
+	"github.com/tallowmere/ferry/internal/vm/oom"
 )
 
 // A spare is the memory of a staged copy whose move was aborted. The VM's next move to this host
@@ -17,15 +18,18 @@ import (
 //
 // A spare is no copy: it has no keeper, hypervisor or port, so it can never run. Only this agent
 // holds it, and frees it as soon as its room is wanted, its VM has gone elsewhere, or it expires.
+// Its guard frees it if the host runs out of memory.
 type spare struct {
 	spec   fleet.Spec
 	from   string // the source that sent it, and the only one that may learn what it holds
 	memory memory.Region
+	guard  *oom.Guard // that of the copy, and of the next
 }
 
 func (s *spare) free() {
 	_ = s.memory.Clear() // closing the file frees it too, once nothing maps it
 	s.memory.File.Close()
+	s.guard.Close()
 }
 
 // suits reports whether a copy may start from the spare. Another VM can have the same name.
@@ -70,11 +74,14 @@ func (h *Host) keepSpare(c *Copy) bool {
 		return false
 	}
 	held, err := region.Allocated()
+	if err == nil && held >= smallestSpare && c.expendable.guard == nil { // as when an earlier agent has staged the copy
+		c.expendable.guard, err = oom.NewGuard(h.ctx, oom.Memory{VM: c.spec.Name, File: region.File, Size: region.Size}, h.config.Log)
+	}
 	if err != nil || held < smallestSpare {
 		region.File.Close()
 		return false
 	}
-	s := &spare{spec: c.spec, from: c.State().Label.Move.From, memory: region}
+	s := &spare{spec: c.spec, from: c.State().Label.Move.From, memory: region, guard: c.expendable.guard}
 	h.room.addSpare(s)
 	go h.watchSpare(s, min(shortestSpareLife+spareLifeRate.Time(held), longestSpareLife))
 	return true
@@ -93,6 +100,13 @@ func (h *Host) watchSpare(s *spare, life time.Duration) {
 	ctx, cancel := context.WithTimeout(ledger.Routine(h.ctx), life)
 	defer cancel()
 	checks := wait.Backoff{First: firstSpareCheck, Last: lastSpareCheck}
+	go func() {
+		select {
+		case <-s.guard.Freed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	for wait.For(ctx, checks.Next()) && h.room.hasSpare(s) {
 		record, err := h.config.Records.Read(ctx, s.spec.Name)
 		if err == nil && !s.mayBeWanted(record, h.config.Self.Name) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -32,6 +33,9 @@ func (c *Copy) Discard(keepMemory bool) (kept bool, err error) {
 	}
 	return keepMemory, err
 }
+
+// Process returns a pidfd of the keeper, which stays the Copy's own.
+func (c *Copy) Process() *os.File { return c.keeper }
 
 // killIfStuck makes a call, and kills the keeper if that has not returned after replyTimeout.
 func (c *Copy) killIfStuck(call func() error) error {

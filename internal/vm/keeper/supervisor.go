@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/oom"
 )
 
 // The supervisor is one process on each host. It starts a new keeper for any copy whose keeper has
@@ -73,7 +74,7 @@ func runSupervisor(ctx context.Context, dir string) error {
 // superviseCopies is the life of a supervisor.
 func superviseCopies(dir string) {
 	ignoreStraySignals()
-	_ = setOOMScore(os.Getpid(), neverKilled) // it takes CAP_SYS_RESOURCE
+	_ = oom.SetScore(os.Getpid(), oom.NeverKilled) // it takes CAP_SYS_RESOURCE
 	replaceLastSupervisor(dir)
 	var watching sync.WaitGroup
 	var watched sync.Map

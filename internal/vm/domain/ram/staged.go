@@ -116,6 +116,15 @@ func (s *Staged) Salvage() (spare *os.File, err error) {
 	return kept.cache, nil
 }
 
+// Cache returns the memfd, which stays the Staged's own.
+func (s *Staged) Cache() *os.File { return s.cache }
+
+// Drop is Close, but frees the cache even if another process holds it.
+func (s *Staged) Drop() {
+	_ = s.cache.Truncate(0) // fails only if it is closed
+	s.Close()
+}
+
 // Close frees the cache, unless that has become a spare.
 func (s *Staged) Close() { s.cache.Close() }
 

@@ -1,0 +1,170 @@
+package oom
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/cores"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+)
+
+// ErrFreed means that a guarded file has lost its contents, or is about to.
+var ErrFreed = errors.New("the host ran out of memory, and freed the copy to save its running VMs")
+
+// A Guard frees the memory of a file when the host has run out, whoever holds or maps the file.
+// So the file's contents may become zeros at any instant, until Keep has succeeded.
+//
+// This file is the caller's end, and process.go is the process. A nil Guard frees nothing.
+type Guard struct {
+	token *os.File // an eventfd that can be read once. Whoever reads it decides what becomes of the memory.
+	freed chan struct{}
+	close context.CancelFunc
+}
+
+// Memory is what a Guard guards. The caller still owns its files.
+type Memory struct {
+	VM   string
+	File *os.File    // a memfd
+	Size fleet.Bytes // to which that may grow
+
+	// Holder, unless nil, is the pidfd of another process that holds the file. If the caller dies, or
+	// its context ends, the guard lasts as long as that process.
+	Holder *os.File
+}
+
+// NewGuard fails if an earlier guard of the file has not ended, since that could still free it.
+// The result is nil if the memory is too small to be worth a process.
+func NewGuard(ctx context.Context, m Memory, log *slog.Logger) (*Guard, error) {
+	if m.Size < smallestGuarded {
+		return nil, nil
+	}
+	file, err := openLocked(ctx, m.File)
+	if err != nil {
+		return nil, fmt.Errorf("lock the memory of %s for its guard: %w", m.VM, err)
+	}
+	defer file.Close()
+	token, err := unix.Eventfd(1, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	g := &Guard{token: os.NewFile(uintptr(token), "token"), freed: make(chan struct{})}
+	cmd := hypervisor.Self(guardName, m.VM)
+	cmd.Args = append(cmd.Args, strconv.FormatInt(int64(m.Size), 10), strconv.FormatBool(m.Holder != nil))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+	cmd.ExtraFiles = []*os.File{file, g.token, m.Holder}
+	callerLives, err := cmd.StdinPipe()
+	if err == nil {
+		err = cores.Start(cmd)
+	}
+	if err != nil {
+		g.token.Close()
+		return nil, fmt.Errorf("start the guard of %s's memory: %w", m.VM, err)
+	}
+	ctx, g.close = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() {
+		callerLives.Close()
+		g.token.Close()
+	})
+	go func() {
+		err := cmd.Wait()
+		if !g.undecided() {
+			close(g.freed)
+		} else if ctx.Err() == nil {
+			log.Warn("the guard of a copy's memory has ended, so the copy cannot give way if the host runs out of memory", "vm", m.VM, "error", err)
+		}
+	}()
+	return g, nil
+}
+
+// openLocked opens a file again, and takes a lock that lasts as long as any process has the result.
+func openLocked(ctx context.Context, file *os.File) (*os.File, error) {
+	again, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, earlierGuardTimeout)
+	defer cancel()
+	if err := wait.Until(ctx, func() error { return unix.Flock(int(again.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
+		again.Close()
+		return nil, err
+	}
+	return again, nil
+}
+
+// Freed is closed once the memory has been freed. It means nothing after Keep or Close.
+func (g *Guard) Freed() <-chan struct{} {
+	if g == nil {
+		return nil
+	}
+	return g.freed
+}
+
+// Keep fails with ErrFreed, or else the guard has never touched the memory, and never will.
+// It is one system call, and waits for nothing. Call it only once.
+func (g *Guard) Keep() error {
+	if g != nil && !g.withToken(takeToken) {
+		return ErrFreed
+	}
+	return nil
+}
+
+// Close ends the guard's process. Unlike Keep, it does not say whether the memory is whole.
+func (g *Guard) Close() {
+	if g != nil {
+		g.withToken(takeToken)
+		g.close()
+	}
+}
+
+// Writer makes writes to the file fail with ErrFreed once the guard has begun to free it. The guard
+// needs the file's lock, and writers that kept taking it first would use up the guard's ballast.
+func (g *Guard) Writer(file io.WriterAt) io.WriterAt {
+	if g == nil {
+		return file
+	}
+	return yieldingWriter{file, g}
+}
+
+type yieldingWriter struct {
+	file  io.WriterAt
+	guard *Guard
+}
+
+func (w yieldingWriter) WriteAt(data []byte, offset int64) (int, error) {
+	if !w.guard.undecided() {
+		return 0, ErrFreed
+	}
+	return w.file.WriteAt(data, offset)
+}
+
+func (g *Guard) undecided() bool {
+	return g.withToken(func(fd int) bool {
+		ready, err := unix.Poll([]unix.PollFd{ipc.Readable(fd)}, 0)
+		return ready > 0 && err == nil // a signal interrupts only a poll that has found nothing
+	})
+}
+
+// withToken is false once the Guard is closed.
+func (g *Guard) withToken(use func(fd int) bool) (result bool) {
+	if raw, err := g.token.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { result = use(int(fd)) })
+	}
+	return result
+}
+
+func takeToken(fd int) bool {
+	var count [8]byte
+	_, err := unix.Read(fd, count[:])
+	return err == nil
+}

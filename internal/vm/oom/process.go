@@ -1,0 +1,119 @@
+package oom
+
+import (
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+)
+
+// A guard has a child, its bait, which never runs, and which the kernel kills first. The guard
+// traces the bait, so the bait stops as it begins to exit. The kernel picks no other victim while
+// the last one still has its address space, for up to two seconds (mm/oom_kill.c), and in that time
+// the guard frees the file. It can get no memory meanwhile, so it must need none.
+//
+// See journal/bug-690-a-staged-copy-gets-a-vm-killed.md.
+
+const guardName, baitName = "ferry-memory-guard", "ferry-oom-bait"
+
+// These are the descriptors that a guard is given.
+const fileFd, tokenFd, holderFd = 3, 4, 5
+
+// An init function has the main thread to itself, and only the thread that started the bait can trace it.
+func init() {
+	switch os.Args[0] {
+	case guardName:
+		if err := guard(os.Args[1], os.Args[2], os.Args[3] == "true"); err != nil {
+			unix.Exit(1)
+		}
+		unix.Exit(0)
+	case baitName: // its guard has died
+		unix.Exit(0)
+	}
+}
+
+// guard is the life of a guard.
+func guard(vm, sizeText string, hasHolder bool) error {
+	size, err := strconv.ParseInt(sizeText, 10, 64)
+	if err != nil {
+		return err
+	}
+	bait, err := startBait(vm)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		bait.Kill()
+		_ = unix.PtraceDetach(bait.Pid) // fails only if it has ended
+		awaitStop(bait.Pid)
+	}()
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // until the caller has hung up
+		for hasHolder && ipc.Await(tokenFd, time.Now()) && !ipc.Await(holderFd, time.Now().Add(time.Hour)) {
+		}
+		takeToken(tokenFd)
+		bait.Kill()
+	}()
+	_ = SetScore(os.Getpid(), NeverKilled) // a guard is small, so it is among the last victims anyway
+
+	// The kernel drops programs' pages before it kills, so this runs the code once, and locks what that took.
+	_ = unix.Mlockall(unix.MCL_CURRENT | unix.MCL_FUTURE | unix.MCL_ONFAULT) // or else the guard may be too late
+	takeToken(-1)
+	free(-1, newBallast(fleet.PageSize), 1)
+
+	ballast := newBallast(min(fleet.Bytes(size)/ballastDivisor, largestBallast))
+	if err := SetScore(bait.Pid, KilledFirst); err != nil {
+		return err
+	}
+	awaitStop(bait.Pid)
+	if takeToken(tokenFd) {
+		free(fileFd, ballast, size)
+	}
+	return nil
+}
+
+func startBait(vm string) (*os.Process, error) {
+	unix.CloseOnExec(fileFd) // or the bait would hold the lock too
+	cmd := hypervisor.Self(baitName, vm)
+	cmd.SysProcAttr = &unix.SysProcAttr{Ptrace: true}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	awaitStop(cmd.Process.Pid)
+	return cmd.Process, unix.PtraceSetOptions(cmd.Process.Pid, unix.PTRACE_O_TRACEEXIT|unix.PTRACE_O_EXITKILL)
+}
+
+// awaitStop returns once the bait has stopped again, or has ended.
+func awaitStop(bait int) {
+	for {
+		if _, err := unix.Wait4(bait, nil, 0, nil); err != unix.EINTR {
+			return
+		}
+	}
+}
+
+// newBallast takes memory that can be given back without a lock. It is nil if there is none.
+func newBallast(size fleet.Bytes) []byte {
+	ballast, _ := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	_ = unix.Munlock(ballast)
+	_ = unix.Madvise(ballast, unix.MADV_HUGEPAGE) // only speed depends on it
+	_ = unix.Madvise(ballast, unix.MADV_POPULATE_WRITE)
+	return ballast
+}
+
+// free gives the ballast back first. A write to the file may be waiting for memory, and holds the
+// file's lock until it has some.
+func free(file int, ballast []byte, size int64) {
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
+	var stat unix.Stat_t
+	_ = unix.Fstat(file, &stat) // a domain's cache is a little larger than its memory
+	for at := int64(0); at < max(size, stat.Size); at += int64(freeingPiece) {
+		_ = unix.Fallocate(file, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, int64(freeingPiece)) // fails only for the rehearsal
+	}
+}
