@@ -25,7 +25,7 @@ func newRigWithUntoldDamage(t *testing.T) *rig {
 }
 
 func (h *host) hasToldOfAllDamage() bool {
-	return len(must.Get(filepath.Glob(filepath.Join(h.keepers, "*.damage")))) == 0
+	return len(must.Get(filepath.Glob(filepath.Join(h.disk(), "*.damage")))) == 0
 }
 
 func TestAVMThatHasMovedOnIsMarkedWhereItRunsAndItsMoveIsCancelled(t *testing.T) {

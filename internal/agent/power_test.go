@@ -181,7 +181,7 @@ func TestOnlyAMovesDestinationPutsBackAVMThatHasDiedSince(t *testing.T) {
 	r := newRig(t)
 	r.report(r.send())
 	kept := func(h *host) bool {
-		_, err := os.Stat(filepath.Join(h.keepers, vmName+".record"))
+		_, err := os.Stat(filepath.Join(h.disk(), vmName+".record"))
 		return err == nil
 	}
 	r.await("the record to follow the VM", func() bool { return kept(r.b) && !kept(r.a) })
@@ -276,4 +276,14 @@ func TestAStoppedVMsRecordFollowsItToAnotherHostAndEndsWithIt(t *testing.T) {
 	if wipe("third"); r.ledger.read().Exists {
 		t.Error("a wipe has brought back a VM that was deleted")
 	}
+}
+
+// Bug 564. Nothing can be written under a file, which stands in for a full disk.
+func TestAGuestThatShutsDownBesideAFullDiskIsNotLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
+	r.await("the disk to be full", func() bool { return os.RemoveAll(r.a.disk()) == nil && os.WriteFile(r.a.disk(), nil, 0o600) == nil })
+	must.Do(t, r.a.copy().Keeper().ShutDown(time.Hour))
+	r.awaitStopped()
 }

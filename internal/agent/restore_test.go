@@ -68,7 +68,7 @@ func TestAShutdownIsRecordedOverAnOlderRecordFromABackup(t *testing.T) {
 // keptRecord is what the host has on its disk, or zero.
 func (h *host) keptRecord() fleet.VM {
 	var record ledger.Entry
-	text, _ := os.ReadFile(filepath.Join(h.keepers, vmName+".record"))
+	text, _ := os.ReadFile(filepath.Join(h.disk(), vmName+".record"))
 	_ = json.Unmarshal(text, &record) // there may be none
 	return record.VM
 }

@@ -124,7 +124,7 @@ func TestAStuckKeeperDoesNotKeepARestartedAgentFromVouching(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.await("the host to keep the record", func() bool {
-		_, err := os.Stat(filepath.Join(r.a.keepers, vmName+".record"))
+		_, err := os.Stat(filepath.Join(r.a.disk(), vmName+".record"))
 		return err == nil
 	})
 	wake := sync.OnceFunc(r.a.restartBesideStuckKeeper())

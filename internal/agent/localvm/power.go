@@ -47,7 +47,7 @@ func (c *Copy) ShutDown(ctx context.Context, sequence uint32, grace time.Duratio
 
 // WasShutDown reports whether a copy whose keeper has ended was shut down, and did not die.
 func (c *Copy) WasShutDown() bool {
-	_, noted := c.host.Keepers.StopNotes.Read(c.spec.Name)
+	_, noted := c.host.Keepers.Stops().Read(c.spec.Name)
 	return noted
 }
 
@@ -111,7 +111,7 @@ func (h *Host) RecordStops(ctx context.Context) error {
 	defer h.recordingStops.Unlock()
 	doubted, incarnation := h.stopped.takeDoubted()
 	err := h.checkDoubtedStops(ctx, doubted)
-	for _, vm := range h.config.Keepers.StopNotes.VMs() {
+	for _, vm := range h.config.Keepers.Stops().VMs() {
 		err = errors.Join(err, h.RecordStop(ctx, vm))
 	}
 	if !errors.Is(err, ErrStoreUnavailable) {
@@ -122,7 +122,7 @@ func (h *Host) RecordStops(ctx context.Context) error {
 
 // RecordStop is RecordStops for one VM. It does nothing if that VM has left no note.
 func (h *Host) RecordStop(ctx context.Context, vm string) error {
-	if !slices.Contains(h.config.Keepers.StopNotes.VMs(), vm) {
+	if !slices.Contains(h.config.Keepers.Stops().VMs(), vm) {
 		return nil
 	}
 	return h.whileAbsent(ctx, vm, func() error { return h.recordStop(ctx, vm) })
@@ -131,7 +131,7 @@ func (h *Host) RecordStop(ctx context.Context, vm string) error {
 // recordStop must be called with the VM's room reserved, as in whileAbsent. A launch removes the note, so the note never speaks
 // for a later copy.
 func (h *Host) recordStop(ctx context.Context, vm string) error {
-	notes := h.config.Keepers.StopNotes
+	notes := h.config.Keepers.Stops()
 	var label Label
 	note, found := notes.Read(vm)
 	if !found || json.Unmarshal(note.Label, &label) != nil {

@@ -194,7 +194,7 @@ func (h *Host) doubtKept(vm string) {
 func (h *Host) CheckKept(ctx context.Context, vm string) error {
 	c, unadopted := h.Find(vm)
 	kept, found := h.stopped.get(vm)
-	if _, noted := h.config.Keepers.StopNotes.Read(vm); c != nil || unadopted != nil || noted && !kept.VM.Stopped {
+	if _, noted := h.config.Keepers.Stops().Read(vm); c != nil || unadopted != nil || noted && !kept.VM.Stopped {
 		return nil // the copy, or its note, knows better
 	}
 	record, err := h.config.Records.Read(ctx, vm)

@@ -48,7 +48,7 @@ func LaunchOn(ctx context.Context, config Config, spec fleet.Spec, label []byte,
 	if err := Admit(spec, config.GuestDirs); err != nil {
 		return nil, err
 	}
-	if err := config.StopNotes.Remove(spec.Name); err != nil {
+	if err := config.Stops().Remove(spec.Name); err != nil {
 		return nil, fmt.Errorf("launch %s: remove the note of its last shutdown: %w", spec.Name, err)
 	}
 	if ctx.Err() != nil { // the storage may have taken any time

@@ -77,7 +77,7 @@ func keep() {
 	}
 	causes := append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...)
 	if k.wasShutDown() {
-		if err := k.order.StopNotes.Write(StopNote{k.machine.Spec, k.gate.label}); err != nil {
+		if err := k.noteStop(); err != nil {
 			causes = append(causes, "the keeper could not note that the VM was shut down: "+err.Error())
 		}
 	}

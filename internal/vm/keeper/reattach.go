@@ -189,7 +189,7 @@ func (k *keeper) reattach(file stateFile, agent int, orders *ipc.Conn) error {
 	}
 	if err = k.reattachDriver(s.Store); errors.Is(err, errEndedAlone) {
 		if k.shutdown.begun() && !s.Released {
-			err = errors.Join(err, k.order.StopNotes.Write(StopNote{k.machine.Spec, k.gate.label}))
+			err = errors.Join(err, k.noteStop())
 		}
 		k.removeFiles()
 	}
