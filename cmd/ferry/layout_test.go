@@ -31,7 +31,7 @@ var pure = []string{
 	"internal/move/allowance",
 	"internal/move/control",
 	"internal/move/format",
-	"internal/move/handover",
+	"internal/move/handover", "internal/move/limits",
 	"internal/move/precopy",
 	"internal/vm/libvirt/pinning",
 	"internal/move/refresh",
