@@ -16,6 +16,8 @@ Ferry defined the domain that late because its hook cannot tell `virsh start` fr
 Meanwhile a directory has the name of the domain's saved memory. libvirt can neither restore nor delete that, so `virsh start` fails, while an incoming move does not look there.
 That also protects a definition that the destination had before, and replaces the placeholder that carried the autostart flag.
 
+The first version made that directory in the keeper's own mount namespace. In a lab that is the machine's, so one lab's move made another's destination refuse a domain of the same name.
+
 **Cost.** A destination lists the domain as shut off for a moment. An edit in the instant between Ferry's define and its `mkdir` is kept, but goes with the copy if that attempt fails.
 
 **Tests.** `TestAnArrivingDefinitionCanBeNeitherBootedNorEdited`, and the case "define on the destination at starting".

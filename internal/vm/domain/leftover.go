@@ -117,7 +117,7 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 // unmark is for a domain whose autostart flag is back, or belongs to the copy on another host.
 func (c Config) unmark(vm fleet.Spec) error {
 	libvirt.AllowEdits(vm.Name)
-	libvirt.AllowStarts(vm.Name)
+	c.Daemon.AllowStarts(vm.Name)
 	c.forgetAutostart(vm)
 	return c.Markers.Remove(vm.Domain.UUID)
 }
@@ -153,7 +153,7 @@ func (c Config) movesAsTransient(vm fleet.Spec) bool {
 
 // giveUpDefinition removes the definition that a move has taken or brought, and puts back any that it has replaced.
 func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
-	libvirt.AllowStarts(vm.Name) // or libvirt would not undefine it; the marker still holds it back
+	c.Daemon.AllowStarts(vm.Name) // or libvirt would not undefine it; the marker still holds it back
 	marker, _ := c.Markers.Read(vm.Domain.UUID)
 	if marker.Transient {
 		return nil

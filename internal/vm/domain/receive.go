@@ -185,10 +185,10 @@ func (k *domainKeeper) mark(job *libvirt.Conn, n note, offer libvirt.Offer) erro
 func defineAndStart(job *libvirt.Conn, n note, offer libvirt.Offer) (cookie []byte, socket string, err error) {
 	if offer.Persistent != "" {
 		// The hook cannot tell `virsh start` from the move's own start, which it must let through.
-		if err := libvirt.ForbidStarts(n.Spec.Name); err != nil {
+		if err := n.Config.Daemon.ForbidStarts(n.Spec.Name); err != nil {
 			return nil, "", err
 		}
-		defer libvirt.AllowStarts(n.Spec.Name)
+		defer n.Config.Daemon.AllowStarts(n.Spec.Name)
 		if err := job.DefineAndForbidEdits(n.Spec.Name, offer.Persistent); err != nil {
 			return nil, "", fleet.IncompatibleIf(libvirt.IsUnsupported(err), err)
 		}

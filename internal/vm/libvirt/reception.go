@@ -127,7 +127,7 @@ func checkNoSavedMemory(offer Offer) error {
 	if err != nil {
 		return err
 	}
-	path := savedMemory(filepath.Base(definition.xml.Name))
+	path := savedMemories + filepath.Base(definition.xml.Name) + ".save"
 	info, err := os.Lstat(path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.IsDir() { // see ForbidStarts
 		return nil
