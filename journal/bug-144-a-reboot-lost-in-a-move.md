@@ -11,8 +11,8 @@ A drain tries until the guest has rebooted. The note stays if the guest ignores 
 
 **The rest of the bug.** No wait tells a slow guest from one that ignores the button, so a slow guest was moved and stayed shut off. An independent review of the stated limits saw that this does not have to lose the reboot.
 The offer now carries the note, and the destination's keeper boots the domain if its guest powers off (`vm/domain/carriedreboot.go`). The keeper drops the note when libvirt would: at a reset, or at another press of the button.
-A shutdown through a guest agent shows in no event, so for such a domain the note lapses after an hour. Within that hour, `virsh shutdown` through the agent ends in a boot.
-`ferry vm stop` presses the power button too, so the keeper hears of it. No test has a guest agent that answers.
+A shutdown through a guest agent shows in no event, so for such a domain the note lapses after an hour. Within that hour, `virsh shutdown` or `ferry vm stop` through the agent ends in a boot.
+Ferry's own stop could press the power button too, of which the keeper hears. No test has a guest agent that answers.
 
 | Considered, and not tried | Why not |
 | --- | --- |

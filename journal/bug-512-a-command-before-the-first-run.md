@@ -1,6 +1,6 @@
 # Bug 512: a command on the destination leaves the guest running nowhere
 
-**State:** fixed.
+**State:** fixed, but the fix has a cost that is still open.
 
 **How it showed.** An independent review of the connector to libvirt found it, with no fault. `virsh blockresize`, `dump` or `managedsave` was given on the destination during a move. It aborted QEMU 7.2, or ended the guest before it had run, and the domain stayed `in-doubt`.
 The test that we then wrote showed that a confirmed `virsh suspend` was undone too.
@@ -21,5 +21,9 @@ That choice had been [turned down as a gain in speed](domain-speed.md), because 
 
 **Cost.** A local disk's label cannot be taken back. So if libvirtd is stopped in good order in the few milliseconds between that label and Finish, or Finish itself fails, such a domain loses its memory, and boots from its new disks. Before, only the death of its QEMU did that.
 The pause has one call to libvirt less, and one test of each image's locks more. libvirt's time now counts as `resume`, and not as `commit`.
+
+**Open.** An independent tester repeated that loss, and found that a domain with a shared disk can be left in doubt at the same instant, until `ferry recover --resume`.
+By reading, the keeper answers the resume as soon as QEMU has gone, before Finish has said that the guest never ran. It should wait for that answer.
+A label that no other host has been shown could then be taken back: `relabel` would withhold `arrived` until the guest has run. Neither change is merged, and no test shows the bug. One that froze libvirtd at the commit often held the keeper up before Finish.
 
 **Tests.** `TestNoCommandInAMoveLosesTheGuestOrAChange`, `TestAGuestGoesBackIfLibvirtEndsItsCommittedCopy` and `TestAnArrivingGuestWaitsForAnImageThatIsLocked`.
