@@ -12,3 +12,5 @@ The leader has any other owner adopt and show the definition that its libvirt ha
 **Cost.** One more write to the store for each boot on another host. The domains of a dead host of 85a756e2 must be defined by hand.
 
 **Test.** `TestNoDomainBootsFromTheDefinitionOfAnEarlierOwner`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

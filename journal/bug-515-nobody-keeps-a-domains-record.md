@@ -12,3 +12,5 @@ No domain boots or is confirmed from a restored record until the store has recov
 **Cost.** After a restore, a silent host must be fenced with `host down` before a domain boots.
 
 **Test.** `TestDomainsOutlastAWipeAndAPowerCut`. A first version wiped only one of three members, and so passed without the fix. `TestADeadHostHoldsUpNoDomainAfterTheStoreRestarts` shows that a restart which loses nothing needs no fence.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

@@ -11,3 +11,5 @@
 **Cost.** Such a boot is under way for as long as the shortage lasts.
 
 **Tests.** `TestAFailedBootLeavesNoGuestRunning` and `TestAnAgentAdoptsOnlyTheLaterOfTwoCopies`. A first version looked for the guest by its environment, which a hypervisor lacks, and so could not fail.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

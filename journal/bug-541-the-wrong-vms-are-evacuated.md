@@ -13,3 +13,5 @@ Putting such VMs back as "may be booting" would have needed no list. But `vm sta
 **Cost.** Each stop reads the ledger once more. After a wipe or a restore, every other silent host must be fenced before one is evacuated. A destination of 8d6a4501 still waits its minute.
 
 **Tests.** `TestAnEvacuationAfterAWipeBootsTheVMsThatRan`, `TestNoEvacuationBootsAVMThatWasStoppedSinceItsHostDied` and `TestAHostWithAPreparedDrainIsEvacuated`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

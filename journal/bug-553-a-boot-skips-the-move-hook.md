@@ -11,3 +11,5 @@
 **Cost.** A domain's boot asks its host for one more report, and waits up to 10 s for a call that is under way.
 
 **Tests.** `TestNoLateCommitFollowsABootOnAnotherHost` and `TestALeaveFollowsTheBootOfATransientDomainOnAnotherHost`. `TestADomainThatIsShutOffIsCommittedOnceItIsDefined` required a `commit` without the ledger's word, which is the fault. It now gives that word, and has the other case too.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

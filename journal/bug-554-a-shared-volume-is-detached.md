@@ -11,3 +11,5 @@
 **Cost.** The example needs `virsh`. Two domains that leave at the same moment may each see the other, and leave the volume attached.
 
 **Test.** `TestTheExampleMoveHookDetachesAVolumeOnlyAfterItsLastDomain`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

@@ -14,3 +14,5 @@ The definition itself is not written there, because it holds secrets, and QEMU's
 **Cost.** One more file for each domain on shared storage.
 
 **Tests.** `TestNoEvacuationDropsAnEditThatTheLedgerHasMissed`. `TestNoEvacuationDropsAnEditThatNoAgentHasSeen` is marked, and shows the rest.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

@@ -13,3 +13,5 @@ That uncovered a second case. Without `persistent_state='yes'`, libvirt deletes 
 **Cost.** One more call to the host in such a boot. A transient domain with such a TPM must be made persistent before `ferry vm reboot`.
 
 **Tests.** `TestATransientDomainBootsWithItsLatestTPM` and `TestATransientDomainLosesItsTPMOnlyByConsent`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

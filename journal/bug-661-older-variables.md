@@ -11,3 +11,5 @@
 **Cost.** None besides.
 
 **Test.** `TestATransientDomainBootsWithItsLatestVariablesAndImage` covers both halves. Only the variables were wrong without this fix.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

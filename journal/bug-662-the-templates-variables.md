@@ -11,4 +11,6 @@ Sending them in the pause would have spared that abort, at the price of several 
 
 **Cost.** The pause reads one cached file of about half a megabyte. A guest that writes a variable during an attempt needs another attempt. A running domain with local disks and over 1 MiB of variables must be shut down to move.
 
-**Tests.** `TestADomainThatDiesAsItsLocalDiskArrivesKeepsItsUEFIVariables` and `TestVariablesThatChangeDuringACopyOfLocalDisksArriveBeforeTheGuestRuns`.
+**Tests.** `TestVariablesThatChangeDuringACopyOfLocalDisksArriveBeforeTheGuestRuns` failed without the fix. `TestADomainThatDiesAsItsLocalDiskArrivesKeepsItsUEFIVariables` did not in its one run, so its power cut can come too late to show the bug.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

@@ -11,3 +11,5 @@
 **Cost.** A host that has the file, as after an earlier stay, reads its other domains' definitions.
 
 **Test.** `TestNoArrivalOverwritesTheVariablesOfARenamedDomain`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

@@ -11,3 +11,5 @@
 **Cost.** The saved memory of a domain that has booted elsewhere is gone.
 
 **Test.** `TestNoHostKeepsADomainThatHasBootedElsewhere`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.

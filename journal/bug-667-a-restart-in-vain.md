@@ -13,3 +13,5 @@
 **Cost.** Two more calls before such a restart.
 
 **Test.** `TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow`.
+
+Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.
