@@ -43,7 +43,7 @@ type Set struct {
 	Hard bool `json:"hard,omitzero"`
 
 	// Dirs are the directories above the files on the source, by their paths.
-	Dirs map[string]Dir `json:"dirs,omitempty"`
+	Dirs map[string]Access `json:"dirs,omitempty"`
 
 	// Beside is the label that the source found beside its disk. With it, a destination can tell
 	// whether it shares the source's directory or only has an old copy.
@@ -82,9 +82,10 @@ type File struct {
 	// Ends is a digest of a read-only file's first and last bytes, with which a dry run tells most images apart.
 	Ends string `json:"ends,omitzero"`
 
-	Mode uint32 `json:"mode"`
-	UID  uint32 `json:"uid"`
-	GID  uint32 `json:"gid"`
+	// Target is where the path leads on the source, if it has a symbolic link.
+	Target string `json:"target,omitzero"`
+
+	Access
 }
 
 // Add appends a file to the set. If the file cannot be moved, Add still appends an entry, and
@@ -92,8 +93,13 @@ type File struct {
 func (s *Set) Add(path string, readOnly bool) error {
 	file, err := describe(path, readOnly)
 	s.Files = append(s.Files, file)
-	s.addDirsAbove(path)
-	return err
+	if err != nil {
+		return err
+	}
+	if s.Dirs == nil {
+		s.Dirs = map[string]Access{}
+	}
+	return dirsAbove(file.Path, file.Target, s.Dirs)
 }
 
 // HasDisk reports whether the set has a file that the VM writes.
@@ -105,6 +111,15 @@ func (s Set) Allocated() (total fleet.Bytes) {
 		total += f.Allocated
 	}
 	return total
+}
+
+// roomToGrow is how much longer the files could be in all, and still fit in one copy.
+func (s Set) roomToGrow() fleet.Bytes {
+	room := pages.MaxBlocksSize
+	for _, f := range s.Files {
+		room -= min(f.Size, pages.MaxBlocksSize) + fleet.PageSize // each ends at a whole page
+	}
+	return room
 }
 
 // isLacking reports whether the destination needs a copy of the file. It needs every writable file,
@@ -128,12 +143,15 @@ func describe(path string, readOnly bool) (File, error) {
 		return File{}, fmt.Errorf("%s has another hard link, by which an old copy could be booted after a move", path)
 	}
 	size := fleet.Bytes(status.Size)
-	file := File{
-		Path: filepath.Clean(path), Size: size, Allocated: min(size, fleet.Bytes(status.Blocks)*512), ReadOnly: readOnly,
-		Mode: status.Mode & 0o666, UID: status.Uid, GID: status.Gid,
+	file := File{Path: filepath.Clean(path), Size: size, Allocated: min(size, fleet.Bytes(status.Blocks)*512), ReadOnly: readOnly}
+	target, err := filepath.EvalSymlinks(path)
+	if target != file.Path {
+		file.Target = target
 	}
-	var err error
-	if readOnly {
+	if err == nil {
+		file.Access, err = accessOf(path, &status)
+	}
+	if err == nil && readOnly {
 		file.Ends, err = digestEnds(path, size)
 	}
 	return file, err

@@ -31,6 +31,8 @@ type arrival struct {
 	unnamed map[string]bool     // the read-only files that the host lacks, by path
 	sizes   map[int]fleet.Bytes // the latest that the source has given
 
+	blocksAtFirst map[string]int64 // by path, what each file that is filled had on the drive
+
 	receiver atomic.Pointer[pages.Receiver]
 	conns    atomic.Int32
 	whole    atomic.Bool // flushed, and verified
@@ -128,6 +130,9 @@ func (h *Host) CheckRoom(set Set) error {
 // findRoom checks that the host can take a set, and returns the spares that must be deleted to make
 // room.
 func (h *Host) findRoom(set Set) ([]Labelled, error) {
+	if set.roomToGrow() < 0 {
+		return nil, fmt.Errorf("the local files of %s are over 16TiB long in all, which is more than Ferry can copy; move the largest to shared storage", set.VM)
+	}
 	var lacking []File
 	for _, f := range set.Files {
 		if !f.isLacking() {
@@ -171,7 +176,7 @@ func (h *Host) preparePlaces(set Set) error {
 
 func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, error) {
 	set.Inodes = map[string]uint64{}
-	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}, sizes: map[int]fleet.Bytes{}}
+	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}, sizes: map[int]fleet.Bytes{}, blocksAtFirst: map[string]int64{}}
 	for _, f := range set.Files {
 		var opened *os.File
 		var err error
@@ -222,8 +227,22 @@ func (a *arrival) resize(f openFile) error {
 	case status.Nlink > 1:
 		return fmt.Errorf("%s has another hard link, so Ferry does not overwrite it", f.Name())
 	}
-	a.set.Inodes[f.Path] = status.Ino
-	return f.Truncate(int64(f.Size))
+	a.set.Inodes[f.Path], a.blocksAtFirst[f.Path] = status.Ino, status.Blocks
+	// A spare has the permissions of an earlier time, and is to get new data.
+	return cmp.Or(Access{Mode: 0o600, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}.apply(f.handle, 0o600), f.dropLibvirtsClaim(), f.Truncate(int64(f.Size)))
+}
+
+// dropLibvirtsClaim removes the attributes in which libvirt counts the domains that use a file, and
+// remembers its owner. A copy that lost its real name before libvirt had let go of it still has them.
+func (f openFile) dropLibvirtsClaim() error {
+	for _, driver := range []string{"dac", "selinux"} {
+		for _, prefix := range []string{"", "ref_", "timestamp_"} {
+			if err := unix.Fremovexattr(f.fd(), "trusted.libvirt.security."+prefix+driver); err != nil && !lacksAttribute(err) && err != unix.EPERM {
+				return &os.PathError{Op: "remove libvirt's attributes from", Path: f.Name(), Err: err}
+			}
+		}
+	}
+	return nil
 }
 
 func (a *arrival) freeze() {
@@ -266,8 +285,10 @@ func (w filler) WriteAt(data []byte, offset int64) (n int, err error) {
 		if err := w.arrival.strangers.check(); err != nil {
 			return err
 		}
-		n, err = w.file.writeSparsely(data, offset)
-		return cmp.Or(errors.Unwrap(err), err) // without the path
+		if n, err = w.file.writeSparsely(data, offset); err != nil {
+			return cmp.Or(errors.Unwrap(err), err) // without the path
+		}
+		return w.file.checkHeadroom(w.arrival.blocksAtFirst[w.file.Path])
 	})
 	return n, err
 }
@@ -295,7 +316,11 @@ func (a *arrival) complete() error {
 			if !a.fills(f.File) {
 				continue
 			}
-			if err := cmp.Or(f.Chown(int(f.UID), int(f.GID)), f.Chmod(os.FileMode(f.Mode&0o666))); err != nil {
+			access, err := a.set.accessHere(f.File)
+			if err == nil {
+				err = access.apply(f.handle, 0o666)
+			}
+			if err != nil {
 				return err
 			}
 			if a.unnamed[f.Path] {

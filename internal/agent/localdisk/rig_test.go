@@ -154,9 +154,11 @@ func (p *trip) accept() error {
 	return p.to.Accept(set, p.from.name, p.label, p.admit)
 }
 
-func (p *trip) send() (err error) {
+func (p *trip) send() error { return p.sendSet(p.from.set(p.names...)) }
+
+func (p *trip) sendSet(set Set) (err error) {
 	to := fleet.Host{Name: p.to.name, Addr: netip.MustParseAddr("127.0.0.1")}
-	p.label, p.sent, err = p.from.Send(p.from.t.Context(), p.from.set(p.names...), Order{Move: p.move, To: to})
+	p.label, p.sent, err = p.from.Send(p.from.t.Context(), set, Order{Move: p.move, To: to})
 	return err
 }
 

@@ -76,6 +76,7 @@ func (h *Host) Begin(ctx context.Context, set Set, order Order, firstEpoch uint6
 // openRunning reads a disk past the page cache, which can keep a stale page if a read races with the guest's write.
 func (h *Host) openRunning(set *Set) (files []openFile, err error) {
 	set.Files = slices.Clone(set.Files)
+	room := max(set.roomToGrow(), 0) / fleet.Bytes(len(set.Files))
 	for i := range set.Files {
 		f, flags := &set.Files[i], os.O_RDONLY
 		if !f.ReadOnly {
@@ -84,6 +85,7 @@ func (h *Host) openRunning(set *Set) (files []openFile, err error) {
 		opened, err := os.OpenFile(f.Path, flags, 0)
 		if err == nil && !f.ReadOnly && f.Qcow2 {
 			f.Growth, err = disk.Growth(opened)
+			f.Growth = min(f.Growth, room) // a file grows only by what its guest writes during the move
 		}
 		if files = append(files, openFile{*f, opened, !f.ReadOnly}); err != nil {
 			return files, err
@@ -235,7 +237,7 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 // paused, and again before a later pause. It first has the destination check its files and write its
 // label once more, because a round without writes would not notice a change or a stalled drive there.
 func (o *Outgoing) Leave(ctx context.Context) error {
-	if err := o.during(ctx, func() error { return o.askWithDigest(message{Step: flushStep, Leaving: true}) }); err != nil {
+	if err := o.during(ctx, o.set.checkAccessUnchanged, func() error { return o.askWithDigest(message{Step: flushStep, Leaving: true}) }); err != nil {
 		return err
 	}
 	_, err := o.host.relabel(o.set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {

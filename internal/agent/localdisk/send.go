@@ -1,6 +1,7 @@
 package localdisk
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -62,7 +63,7 @@ func (h *Host) Send(ctx context.Context, set Set, order Order) (_ handover.DiskL
 		leaving, err := label.Leave(order.Move)
 		if err == nil {
 			c.mayBeHeld.Store(set.Described != "")
-			err = h.config.Hold(set)
+			err = cmp.Or(h.config.Hold(set), set.checkAccessUnchanged())
 		}
 		// The files are hidden first, so that no power cut can leave one bootable under this label.
 		for i, f := range files {

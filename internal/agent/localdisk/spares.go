@@ -175,5 +175,23 @@ func freeBeside(f File) (fleet.Bytes, error) {
 	if err := unix.Statfs(nearestDir(f.Path), &status); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: filepath.Dir(f.Path), Err: err}
 	}
-	return fleet.Bytes((float64(status.Bavail) - headroom*float64(status.Blocks)) * float64(status.Bsize)), nil
+	return freeBeyondHeadroom(&status), nil
+}
+
+func freeBeyondHeadroom(drive *unix.Statfs_t) fleet.Bytes {
+	return fleet.Bytes((float64(drive.Bavail) - headroom*float64(drive.Blocks)) * float64(drive.Bsize))
+}
+
+// checkHeadroom follows each write to a copy, since its guest and the host's own may fill the drive after
+// the move was accepted. A copy that only overwrites its spare takes nothing from them.
+func (f openFile) checkHeadroom(blocksAtFirst int64) error {
+	var drive unix.Statfs_t
+	var status unix.Stat_t
+	if err := unix.Fstatfs(f.fd(), &drive); err != nil || freeBeyondHeadroom(&drive) >= 0 {
+		return os.NewSyscallError("fstatfs", err)
+	}
+	if err := unix.Fstat(f.fd(), &status); err != nil || fleet.Bytes(status.Blocks-blocksAtFirst)*512 <= spareSlack {
+		return os.NewSyscallError("fstat", err)
+	}
+	return fmt.Errorf("no space left on the destination's drive, but for the last %v%%, which no copy may take", 100*headroom)
 }

@@ -41,6 +41,9 @@ const (
 
 	// headroom is the share of a drive that no move takes, since the VMs there have sparse images that grow.
 	headroom = 0.05
+
+	// spareSlack is how much a spare may grow within that share, since equal files need not take equal room.
+	spareSlack = fleet.MiB
 )
 
 // sampledEnd is how much of each end of a base image a dry run compares. It is a guess, and covers a partition table.

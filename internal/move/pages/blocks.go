@@ -32,8 +32,8 @@ type Blocks struct {
 	pages int
 }
 
-// maxBlocksSize is as many pages as the channels' format can number.
-const maxBlocksSize = math.MaxUint32 * fleet.Bytes(page)
+// MaxBlocksSize is as many pages as the channels' format can number.
+const MaxBlocksSize = math.MaxUint32 * fleet.Bytes(page)
 
 // NewBlocks fails if two blocks have one name, or if they take 16 TiB together.
 func NewBlocks(list ...Block) (*Blocks, error) {
@@ -42,7 +42,7 @@ func NewBlocks(list ...Block) (*Blocks, error) {
 		if _, taken := b.Span(block.Name); taken {
 			return nil, fmt.Errorf("two blocks are named %q", block.Name)
 		}
-		if block.Size < 0 || block.Size > maxBlocksSize-fleet.Bytes(b.pages)*page {
+		if block.Size < 0 || block.Size > MaxBlocksSize-fleet.Bytes(b.pages)*page {
 			return nil, fmt.Errorf("the block %q has %d bytes, and a move copies less than 16TiB in all", block.Name, block.Size)
 		}
 		span := memory.Span{First: b.pages, End: b.pages + int((block.Size+page-1)/page)}

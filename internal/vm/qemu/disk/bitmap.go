@@ -3,10 +3,12 @@ package disk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 )
 
@@ -20,6 +22,9 @@ const (
 	// statusWindow is how much of a file one request asks about. Its answer then fits in maxAnswer.
 	statusWindow = 1 << 31
 	maxAnswer    = 1 << 20
+
+	// requestsAtOnce fit in a socket's buffer, so that neither side waits for the other to read.
+	requestsAtOnce = 512
 )
 
 var errBadAnswer = errors.New("QEMU's answer breaks the NBD protocol")
@@ -30,25 +35,43 @@ func ReadBitmap(server io.ReadWriter, export, bitmap string, size int64) (blocks
 	if err != nil {
 		return nil, err
 	}
-	for offset := int64(0); offset < size; {
-		if err := askExport(server, commandBlockStatus, offset, min(size-offset, statusWindow)); err != nil {
+	var unread []int64 // the offsets from which a window has yet to be read
+	for offset := int64(0); offset < size; offset += statusWindow {
+		unread = append(unread, offset)
+	}
+	endOfWindow := func(offset int64) int64 { return min(size, (offset/statusWindow+1)*statusWindow) }
+	for len(unread) > 0 {
+		asked, requests := map[int64]bool{}, []byte{}
+		for ; len(unread) > 0 && len(asked) < requestsAtOnce; unread = unread[1:] {
+			offset := unread[0]
+			requests, asked[offset] = appendRequest(requests, commandBlockStatus, offset, endOfWindow(offset)-offset), true
+		}
+		if _, err := server.Write(requests); err != nil {
 			return nil, err
 		}
-		extents, err := readExtents(in)
-		if err != nil {
-			return nil, err
-		}
-		for ; len(extents) > 0; extents = extents[8:] {
-			end, isDirty := offset+int64(be.Uint32(extents)), be.Uint32(extents[4:])&1 != 0
-			if end == offset || end > size {
-				return nil, errBadAnswer
+		for len(asked) > 0 { // the answers come in any order
+			offset, extents, err := readExtents(in)
+			if err != nil || !asked[offset] {
+				return nil, cmp.Or(err, errBadAnswer)
 			}
-			for block := offset / LogBlockSize; isDirty && block*LogBlockSize < end; block++ {
-				blocks = append(blocks, block)
+			delete(asked, offset)
+			limit := endOfWindow(offset)
+			for ; len(extents) > 0 && offset < limit; extents = extents[8:] {
+				end, isDirty := min(offset+int64(be.Uint32(extents)), limit), be.Uint32(extents[4:])&1 != 0
+				if end == offset {
+					return nil, errBadAnswer
+				}
+				for block := offset / LogBlockSize; isDirty && block*LogBlockSize < end; block++ {
+					blocks = append(blocks, block)
+				}
+				offset = end
 			}
-			offset = end
+			if offset < limit {
+				unread = append(unread, offset)
+			}
 		}
 	}
+	slices.Sort(blocks)
 	return blocks, nil
 }
 
@@ -56,7 +79,7 @@ func ReadBitmap(server io.ReadWriter, export, bitmap string, size int64) (blocks
 func FlushExport(server io.ReadWriter, export string) error {
 	in, err := openExport(server, export, "")
 	if err == nil {
-		err = askExport(server, commandFlush, 0, 0)
+		_, err = server.Write(appendRequest(nil, commandFlush, 0, 0))
 	}
 	var answer struct {
 		Magic, Errno uint32
@@ -91,10 +114,10 @@ func openExport(server io.ReadWriter, export, bitmap string) (*bufio.Reader, err
 	return in, awaitAcks(in, options)
 }
 
-func askExport(server io.Writer, command uint32, offset, length int64) error {
-	ask := be.AppendUint64(be.AppendUint32(be.AppendUint32(nil, requestMagic), command), 0)
-	_, err := server.Write(be.AppendUint32(be.AppendUint64(ask, uint64(offset)), uint32(length)))
-	return err
+// appendRequest gives the request its offset as its cookie.
+func appendRequest(to []byte, command uint32, offset, length int64) []byte {
+	to = be.AppendUint64(be.AppendUint32(be.AppendUint32(to, requestMagic), command), uint64(offset))
+	return be.AppendUint32(be.AppendUint64(to, uint64(offset)), uint32(length))
 }
 
 func awaitAcks(in *bufio.Reader, count int) error {
@@ -119,8 +142,8 @@ func awaitAcks(in *bufio.Reader, count int) error {
 	return err
 }
 
-// readExtents returns at least one pair of a length and its flags.
-func readExtents(in io.Reader) ([]byte, error) {
+// readExtents returns an answer's cookie, and at least one pair of a length and its flags.
+func readExtents(in io.Reader) (cookie int64, extents []byte, err error) {
 	var chunk struct {
 		Magic       uint32
 		Flags, Kind uint16
@@ -128,16 +151,16 @@ func readExtents(in io.Reader) ([]byte, error) {
 		Length      uint32
 	}
 	if err := binary.Read(in, be, &chunk); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	if chunk.Magic != chunkMagic || chunk.Kind != chunkBlockStatus || chunk.Flags != chunkIsLast || chunk.Length < 12 || chunk.Length%8 != 4 {
-		return nil, errBadAnswer
+		return 0, nil, errBadAnswer
 	}
 	body, err := readAnswer(in, chunk.Length)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	return body[4:], nil
+	return int64(chunk.Cookie), body[4:], nil
 }
 
 func readAnswer(in io.Reader, length uint32) ([]byte, error) {
