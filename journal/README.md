@@ -486,6 +486,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bugs 503 to 506: a moved VM opens the wrong file](bug-503-to-506-the-wrong-file.md) | Fixed. |
 | [Bugs 507 and 551: a stopped VM's move lacks a live move's guards](bug-507-and-551-a-stopped-move-without-guards.md) | Fixed. |
 | [Bug 665: a deleted VM takes another VM's disk away](bug-665-a-deleted-vm-takes-a-disk.md) | Fixed. |
+| [Bug 532: a private disk arrives readable](bug-532-a-private-disk-becomes-readable.md) | Fixed. |
+| [Bug 546: a prepared copy fills the destination's drive](bug-546-a-copy-fills-the-drive.md) | Fixed. |
+| [Bug 549: a domain that lands on its spare cannot boot](bug-549-a-spare-keeps-libvirts-claim.md) | Fixed. |
+| [Bug 558: a dry run passes disks that cannot move](bug-558-disks-that-pass-a-dry-run.md) | Narrowed. |
 | [Open finds of the reviews of 8d6a4501](open-after-8d6a4501.md) | Open, with bugs 660 to 674. |
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
@@ -525,7 +529,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 630: a `virsh define` on the destination races with Ferry's](bug-630-an-edit-races-with-the-definition.md) | Fixed. |
 | [Bug 692: an earlier rollout keeps the present one from being put back](bug-692-an-earlier-rollout-comes-back.md) | Fixed. |
 | [Bug 693: one lab's move refuses another lab's domain of that name](bug-693-labs-share-a-barrier.md) | Fixed. |
-| [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Open. |
+| [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
 

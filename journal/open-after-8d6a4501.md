@@ -31,8 +31,7 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 
 | Bugs | Subject |
 | --- | --- |
-| 532 | A private disk may arrive readable. |
 | 539, 540, 542 to 545 | Restarts, reboots and returns ignore spread, room, health or exclusions, or forget VMs. |
-| 546, 549, 558 | Copies of local disks fill a drive, cannot boot, or pass a dry run and cannot move. |
+| the rest of 558 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. |
 | 559 | vCPUs' pins are broken. |
 | 563, 564 | A called-off pause is reported as too short, and a guest that powers off beside a full disk is `lost`. |

@@ -38,7 +38,9 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	l.installImage("r0h0", "data.raw", 'd')
 	wantEdits := func(host string) {
 		t.Helper()
-		found := must.Get(l.virshOn(host, "dumpxml", "db-0")) + must.Get(l.virshOn(host, "dominfo", "db-0"))
+		found, _ := l.virshOn(host, "dumpxml", "db-0") // the check shows a failure
+		info, _ := l.virshOn(host, "dominfo", "db-0")
+		found += info
 		if _, err := os.Stat(l.onDrive(host, "data.raw")); err != nil || l.vm("db-0").Host != host || !regexp.MustCompile(`(?s)data\.raw.*Autostart: +enable`).MatchString(found) {
 			t.Fatalf("want db-0 on %s with its edits, got %+v, %v:\n%s", host, l.vm("db-0"), err, found)
 		}
@@ -48,7 +50,7 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	l.awaitCopyTo("r1h0")
 	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", l.localPath("data.raw"), "vdb", "--sourcetype", "file", "--config"))
 	must.Get(l.virshOn("r0h0", "autostart", "db-0"))
-	l.ferry("attach", "away")
+	t.Log(l.ferry("attach", "away"))
 	wantEdits("r1h0")
 
 	beginReturn := func(job string) {
@@ -79,31 +81,33 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	beginReturn("home")
 	must.Get(l.virshOn("r1h0", "autostart", "db-0", "--disable"))
 	l.ferry("attach", "home")
-	if found := must.Get(l.virshOn("r0h0", "dominfo", "db-0")); !regexp.MustCompile(`Autostart: +disable`).MatchString(found) {
-		t.Errorf("the domain has come home with its old flag:\n%s", found)
+	if found, err := l.virshOn("r0h0", "dominfo", "db-0"); !regexp.MustCompile(`Autostart: +disable`).MatchString(found) {
+		t.Fatalf("the domain has not come home with its new flag: %v\n%s", err, found)
 	}
 	must.Get(l.virshOn("r0h0", "desc", "db-0", "--config", "home again"))
 }
 
-func TestADrainEndsOnlyOnceAStoppedVMsDisksHaveChangedHands(t *testing.T) {
+func TestAReturnEndsOnlyOnceAStoppedVMsDisksHaveChangedHands(t *testing.T) {
 	l := newLab(t, strings.Replace(fleetWithLocalDisk("libvirt"), "200Mbit", "50Mbit", 1)).up()
 	l.shutOffDomain("r0h0")
-	uuid, libvirtd := strings.TrimSpace(must.Get(l.virshOn("r0h0", "domuuid", "db-0"))), l.processOn("r0h0", "libvirtd\x00")
-	drained := make(chan result, 1)
-	go func() { drained <- l.try("drain", "r0") }()
-	l.awaitCopyTo("r1h0")
-	l.awaitLabelOf(uuid, "r0h0", "leaving|spare")
+	l.ferry("drain", "r0")
+	must.Do(t, os.Remove(l.onDrive("r0h0", ".ferry-copy.db-0.raw")))
+	uuid, libvirtd := strings.TrimSpace(must.Get(l.virshOn("r1h0", "domuuid", "db-0"))), l.processOn("r1h0", "libvirtd\x00")
+	returned := make(chan result, 1)
+	go func() { returned <- l.try("undrain", "r0", "--return") }()
+	l.awaitCopyTo("r0h0")
+	l.awaitLabelOf(uuid, "r1h0", "leaving|spare")
 	must.Do(t, syscall.Kill(libvirtd, syscall.SIGSTOP)) // so that the source is slow to let the domain go
-	l.awaitLabelOf(uuid, "r1h0", "arrived|live")
+	l.awaitLabelOf(uuid, "r0h0", "arrived|live")
 	time.Sleep(3 * time.Second)
-	if len(drained) > 0 && !strings.Contains(string(must.Get(os.ReadFile(l.onDrive("r1h0", ".ferry-label."+uuid)))), `"live"`) {
-		t.Error("the drain has ended while the destination still waits for r0h0")
+	if len(returned) > 0 && !strings.Contains(string(must.Get(os.ReadFile(l.onDrive("r0h0", ".ferry-label."+uuid)))), `"live"`) {
+		t.Error("the return has ended while the destination still waits for r1h0")
 	}
 	must.Do(t, syscall.Kill(libvirtd, syscall.SIGCONT))
-	if r := <-drained; r.code != 0 {
+	if r := <-returned; r.code != 0 {
 		t.Fatal(r)
 	}
-	if _, err := l.virshOn("r1h0", "start", "db-0"); err != nil {
+	if _, err := l.virshOn("r0h0", "start", "db-0"); err != nil {
 		t.Error(err)
 	}
 }

@@ -74,7 +74,9 @@ func (j *Job) EndCopy(vm string) { delete(j.copies, vm) }
 // follow it. Until then the VM cannot start, and its old host must keep its power.
 func (j *Job) awaitDisksChangingHands(v *View) *ferryv1.Blocker {
 	for _, t := range j.Tasks {
-		if vm := v.VMs[t.VM.Name]; (t.Reason == ferryv1.Reassigned || t.Reason == ferryv1.HomeAgain) && vm.DisksUnsettled && j.Cancellation() == nil {
+		vm := v.VMs[t.VM.Name]
+		_, copying := j.copies[t.VM.Name] // its host's report may have been late
+		if (t.Reason == ferryv1.Reassigned || t.Reason == ferryv1.HomeAgain) && (copying || vm.DisksUnsettled) && j.Cancellation() == nil {
 			return &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("the local disks of %s have reached %s, and their move has not ended", vm.Name, vm.Host),
 				Cure: "see that both hosts' agents and libvirt answer; ferry host check " + vm.Host + " says more",
