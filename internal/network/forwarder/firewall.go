@@ -78,7 +78,7 @@ func (w *firewall) keep() error {
 // install replaces the table in one step.
 func (w *firewall) install() error {
 	const udpDestination, ipSource = 2, 12
-	const metaOutputKind = 27 // NFT_META_OIFKIND
+	const metaOutputKind = 27             // NFT_META_OIFKIND
 	device := make([]byte, unix.IFNAMSIZ) // by name, or a saved copy of the rules could not be loaded at boot
 	copy(device, tunnelName)
 	table := text(unix.NFTA_TABLE_NAME, firewallTable)
