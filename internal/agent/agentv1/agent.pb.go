@@ -6031,7 +6031,9 @@ type Grant struct {
 	// The profile that the move was planned with. Its absence changes nothing.
 	Profile *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
 	// In MODE_PREPARE: the window is near, so the move may refresh its copy at the whole rate.
-	Sweep         bool `protobuf:"varint,12,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Sweep bool `protobuf:"varint,12,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	// The VM may join another VM of its spread group.
+	SharesHost    bool `protobuf:"varint,176,opt,name=shares_host,json=sharesHost,proto3" json:"shares_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6118,6 +6120,13 @@ func (x *Grant) GetProfile() *Profile {
 func (x *Grant) GetSweep() bool {
 	if x != nil {
 		return x.Sweep
+	}
+	return false
+}
+
+func (x *Grant) GetSharesHost() bool {
+	if x != nil {
+		return x.SharesHost
 	}
 	return false
 }
@@ -7319,7 +7328,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tsignature\x18\x06 \x01(\tR\tsignature\x12 \n" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\x12'\n" +
 	"\x0fsettings_serial\x18\b \x01(\x03R\x0esettingsSerial\x12'\n" +
-	"\x0fsettings_digest\x18\t \x01(\tR\x0esettingsDigest\"\xa8\x02\n" +
+	"\x0fsettings_digest\x18\t \x01(\tR\x0esettingsDigest\"\xca\x02\n" +
 	"\x05Grant\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +
@@ -7329,7 +7338,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\v2\x16.ferry.agent.v1.PolicyR\x06policy\x12\x1b\n" +
 	"\tpath_rate\x18\x06 \x01(\x01R\bpathRate\x121\n" +
 	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12\x14\n" +
-	"\x05sweep\x18\f \x01(\bR\x05sweep\"@\n" +
+	"\x05sweep\x18\f \x01(\bR\x05sweep\x12 \n" +
+	"\vshares_host\x18\xb0\x01 \x01(\bR\n" +
+	"sharesHost\"@\n" +
 	"\x06Window\x12\x19\n" +
 	"\bopens_ns\x18\x01 \x01(\x03R\aopensNs\x12\x1b\n" +
 	"\tcloses_ns\x18\x02 \x01(\x03R\bclosesNs\"Q\n" +

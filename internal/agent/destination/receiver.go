@@ -52,6 +52,7 @@ type Config struct {
 
 // VMs is the copies on the host. See [localvm.Host].
 type VMs interface {
+	WaiveSpread(vm string) (done func())
 	Stage(ctx context.Context, spec fleet.Spec, inUse fleet.Bytes, label handover.Label) (c *localvm.Copy, reused bool, err error)
 	Start(c *localvm.Copy, finishMove func()) error
 
@@ -239,6 +240,9 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 
 	machine := handover.NewDestination(opened)
 	r.endEarlierMove(offer)
+	if offer.SharesHost {
+		defer r.config.VMs.WaiveSpread(spec.Name)()
+	}
 	vm, reused, err := r.config.VMs.Stage(ctx, spec, offer.InUse, machine.Label())
 	if err != nil {
 		return nil, err

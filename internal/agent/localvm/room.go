@@ -19,6 +19,7 @@ type room struct {
 	mu           sync.Mutex
 	reservations map[string]*reservation // by VM
 	unadopted    []*Unadopted            // a VM can have two, if one was destroyed and has not ended yet
+	sharers      map[string]bool         // by VM: see Host.WaiveSpread
 	spares       []*spare                // the oldest first
 	used         fleet.Bytes             // by all those, and by copies whose memory is still being freed
 	freeing      fleet.Bytes             // of used, the latter
@@ -34,7 +35,7 @@ type reservation struct {
 }
 
 func newRoom(capacity fleet.Bytes) *room {
-	return &room{capacity: capacity, available: availableMemory, reservations: map[string]*reservation{}}
+	return &room{capacity: capacity, available: availableMemory, reservations: map[string]*reservation{}, sharers: map[string]bool{}}
 }
 
 // reserve holds room for a new copy. It waits for copies that are on their way
@@ -64,7 +65,7 @@ func (r *room) tryReserve(spec fleet.Spec, from string) (own *spare, temporary b
 	if alreadyRuns := from == "" && !spec.Hypervisor.Abilities().Boots; own != nil || alreadyRuns {
 		needs = 0
 	}
-	temporary, obstacle = r.obstacle(spec, needs, from != "")
+	temporary, obstacle = r.obstacle(spec, needs, from != "" && !r.sharers[spec.Name])
 	if obstacle != nil {
 		return nil, temporary, obstacle
 	}
@@ -76,25 +77,25 @@ func (r *room) tryReserve(spec fleet.Spec, from string) (own *spare, temporary b
 }
 
 // obstacle says why there is no room for the VM, and whether that may pass by itself.
-func (r *room) obstacle(spec fleet.Spec, needs fleet.Bytes, moving bool) (temporary bool, err error) {
+func (r *room) obstacle(spec fleet.Spec, needs fleet.Bytes, spreads bool) (temporary bool, err error) {
 	if _, taken := r.reservations[spec.Name]; taken {
 		return true, fmt.Errorf("the host still holds another copy of %s", spec.Name)
 	}
 	for _, other := range r.unadopted {
-		if other.Spec.Name == spec.Name || moving && keptApart(spec, other.Spec) {
+		if other.Spec.Name == spec.Name || spreads && keptApart(spec, other.Spec) {
 			return false, other.err()
 		}
 	}
 	staying := r.used - r.freeing
 	for _, other := range r.reservations {
-		gate := fleet.Staged
+		gate, resident := fleet.Staged, other.spec
 		if other.copy != nil {
-			gate = other.copy.State().Gate
+			gate, resident = other.copy.State().Gate, other.copy.Spec() // whose policy may have changed
 		}
 		if gate == fleet.Released || gate == fleet.Staged {
 			staying -= other.spec.Memory // the staged copy of an aborted move leaves too
 		}
-		if moving && keptApart(spec, other.spec) && gate != fleet.Released {
+		if spreads && keptApart(spec, resident) && gate != fleet.Released {
 			return gate == fleet.Staged, fmt.Errorf("the host holds %s, and the VMs of %s are to be spread", other.spec.Name, spec.Group)
 		}
 	}
@@ -103,6 +104,12 @@ func (r *room) obstacle(spec fleet.Spec, needs fleet.Bytes, moving bool) (tempor
 		return staying+needs <= r.capacity, fmt.Errorf("%s needs %v, and the host has %v free of %v", spec.Name, spec.Memory, free, r.capacity)
 	}
 	return false, nil
+}
+
+// WaiveSpread lets a VM be staged beside another of its spread group, until done is called.
+func (h *Host) WaiveSpread(vm string) (done func()) {
+	h.room.change(func() { h.room.sharers[vm] = true })
+	return func() { h.room.change(func() { delete(h.room.sharers, vm) }) }
 }
 
 func keptApart(comes, other fleet.Spec) bool {

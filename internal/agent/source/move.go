@@ -76,7 +76,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 		m.engine = modelledEngine
 	}
 	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Bursts: grant.Profile.Bursts, InUse: vm.InUse(grant.Profile.NonZero), SendsAgain: true}
-	hello.Format = format.Known
+	hello.Format, hello.SharesHost = format.Known, grant.SharesHost
 	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: hello}
 	m.progress.now = Progress{Grant: grant, goal: grant.Profile.NonZero}
 	return m

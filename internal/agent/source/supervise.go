@@ -120,7 +120,7 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 			now = *p
 		})
 		measuredAt, measured = time.Now(), sent
-		if s.awaitsStorage.Load() {
+		if s.awaitsStorage.Load() || s.link.RidesOutCuts() {
 			now.Grant.Rate = 0 // of which no path falls short
 		}
 		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil && !s.inPause.Load() {

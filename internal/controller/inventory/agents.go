@@ -508,15 +508,14 @@ func (inv *Inventory) Term() *agentv1.Term {
 	return &agentv1.Term{Incarnation: term.Incarnation, Number: term.Number, Request: inv.requests.Add(1)}
 }
 
-// Rebooting says that a VM is to be started again on its host, until done is called.
+// Rebooting says that a VM is to be started again on its host, and keeps its room there, until done is called.
 func (inv *Inventory) Rebooting(name string) (done func()) {
 	count := func(n int) {
-		inv.mu.Lock()
-		defer inv.mu.Unlock()
-		inv.rebooting[name] += n
-		if inv.rebooting[name] == 0 {
-			delete(inv.rebooting, name)
-		}
+		inv.editRestarts(name, func() {
+			if inv.rebooting[name] += n; inv.rebooting[name] == 0 {
+				delete(inv.rebooting, name)
+			}
+		})
 	}
 	count(1)
 	return func() { count(-1) }

@@ -105,6 +105,25 @@ func TestMemoryAndGroupsFollowTheRecords(t *testing.T) {
 	})
 }
 
+// Bug 540.
+func TestARebootKeepsItsRoom(t *testing.T) {
+	stopped := vmOn("r0h0", "a")
+	stopped.Stopped = true
+	withRig(t, allHosts, []fleet.VM{vmOn("r0h0", "a")}, func(t *testing.T, r *rig) {
+		wantUsed := func(when string, want fleet.Bytes) {
+			if used := r.View(job.Scope{Places: []string{"r0"}}).Fleet["r0h0"].Used; used != want {
+				t.Errorf("%s, the host has %v in use, want %v", when, used, want)
+			}
+		}
+		done := r.Rebooting("a")
+		wantUsed("before the shutdown", fleet.MiB)
+		r.apply(ledger.Update{VMs: []fleet.VM{stopped}})
+		wantUsed("after the shutdown", fleet.MiB)
+		done()
+		wantUsed("after a reboot that has failed", 0)
+	})
+}
+
 func TestACancelledCallDoesNotMarkAHostSilent(t *testing.T) {
 	withRig(t, allHosts, nil, func(t *testing.T, r *rig) {
 		ctx, cancel := context.WithCancel(t.Context())

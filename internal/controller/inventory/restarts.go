@@ -39,16 +39,24 @@ func (inv *Inventory) editRestarts(vm string, edit func()) {
 	}
 }
 
-// showRestarts counts each reservation as a VM on its host, until the VM's record does.
+// showRestarts counts each reservation as a VM on its host, until the VM's record does. A VM that is
+// only being rebooted has one on its own host.
 func (inv *Inventory) showRestarts(v *job.View) {
-	for name, host := range inv.restarts { // any order
-		vm := inv.vms[name]
-		v.Restarting[name] = vm.Group
+	reserve := func(vm fleet.VM, host string) {
 		if h := v.Fleet[host]; h != nil && (vm.Host != host || vm.Stopped) {
 			groups := map[string]int{}
 			maps.Copy(groups, h.Groups)
 			groups[vm.Group]++
 			h.Used, h.UsedVCPUs, h.Groups = h.Used+vm.Memory, h.UsedVCPUs+vm.Guest.CPUs, groups
+		}
+	}
+	for name, host := range inv.restarts { // any order
+		v.Restarting[name] = inv.vms[name].Group
+		reserve(inv.vms[name], host)
+	}
+	for name := range inv.rebooting { // any order
+		if _, restarting := inv.restarts[name]; !restarting {
+			reserve(inv.vms[name], inv.vms[name].Host)
 		}
 	}
 }

@@ -55,6 +55,7 @@ func (d *Driver) forecastHost(ctx context.Context, vm fleet.VM, goal lifecycle.G
 
 func bootOf(vm fleet.VM, goal lifecycle.Goal) plan.Boot {
 	boot := plan.Boot{VM: vm.Spec, Within: goal.At, Home: vm.Host, AtHome: !vm.Stopped, Avoid: strings.Fields(goal.Avoid)}
+	boot.AtHome = boot.AtHome || goal.IsReboot() && goal.Job == "" // see Inventory.Rebooting
 	if vm.Host != goal.Reserved || vm.Stopped {
 		boot.ReservedOn, boot.Reserved = goal.Reserved, vm.Spec
 	}

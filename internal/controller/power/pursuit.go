@@ -202,6 +202,23 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	return nil
 }
 
+// keepToDisks limits the hosts that may boot a VM which has just been shut down. Its own host has its
+// disks, so they need to be located only if that host will no longer do.
+func (d *Driver) keepToDisks(ctx context.Context, p *pursuit) error {
+	host, _ := d.Fleet.Host(p.vm.Host)
+	willDo := !host.Cordoned && !host.Down && plan.In(host.Host, p.goal.At) && host.Labels.Has(p.vm.Policy.Require)
+	switch {
+	case p.goal.Job == "" && !p.vm.MayHaveDisk():
+		return nil
+	case p.goal.MayStay && p.goal.Job == "" && willDo:
+		p.fitHosts = []string{p.vm.Host}
+		return nil
+	}
+	err := d.locate(ctx, p)
+	p.fitHosts = p.besideDisk
+	return err
+}
+
 // observe asks the VM's hosts for the VM's present state.
 func (d *Driver) observe(ctx context.Context, p *pursuit) (err error) {
 	p.vm, err = d.CurrentVM(ctx, p.goal.VM)
@@ -236,9 +253,8 @@ func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
 		case lifecycle.ShutDown:
 			err = d.shutDown(ctx, p)
 		case lifecycle.NoteEnd:
-			if err = d.noteEnd(ctx, p); err == nil && p.goal.Job != "" {
-				err = d.locate(ctx, p)
-				p.fitHosts = p.besideDisk
+			if err = d.noteEnd(ctx, p); err == nil && p.goal.Running {
+				err = d.keepToDisks(ctx, p)
 			}
 		case lifecycle.MarkStopped:
 			err = d.stopRecord(ctx, p)

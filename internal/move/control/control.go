@@ -54,6 +54,9 @@ type Grant struct {
 	// Policy, unless nil, takes the place of the VM's own for this move alone.
 	Policy *fleet.Policy
 
+	// SharesHost means that the VM may join another of its spread group. Only the first grant's counts.
+	SharesHost bool
+
 	// A grant that leaves one of these zero keeps that of the grant before.
 	Path    fleet.Rate      // what the path carries with no other move on it
 	Profile precopy.Profile // that the move was planned with

@@ -63,6 +63,9 @@ type Hello struct {
 	// InUse, in an Offer, is how much memory the destination will really need for the VM.
 	InUse fleet.Bytes `json:"in_use,omitzero"`
 
+	// SharesHost, in an Offer, means that the controller lets the VM join another of its spread group.
+	SharesHost bool `json:"shares_host,omitzero"`
+
 	// SendsAgain, in an Offer, means that the source heeds Message.Rewritten.
 	SendsAgain bool `json:"sends_again,omitzero"`
 }

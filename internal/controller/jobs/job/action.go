@@ -130,6 +130,7 @@ func (t *Task) Grant() control.Grant {
 	case t.Prepared():
 		g.Mode = control.Prepare // a move that has been taken over stays as it was until its turn comes
 	}
+	g.SharesHost = t.Overrides.SharesHost
 	if t.Profiled {
 		g.Profile = t.Profile()
 	}
