@@ -174,7 +174,7 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 			return err
 		}
 	}
-	if stays {
+	if p.leavesHost = !stays; stays {
 		return nil
 	}
 	next, err := d.forecastHost(ctx, vm.VM, p.goal)

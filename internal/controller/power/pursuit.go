@@ -56,6 +56,7 @@ type pursuit struct {
 	why     string    // a drain restarts the VM
 	turn    turn
 
+	leavesHost bool     // the checks before its shutdown were for another host
 	besideDisk []string // if there are any, the only hosts that may have its true disk
 	fitHosts   []string // if there are any, the only hosts that may be chosen
 	refusedBy  string
@@ -202,16 +203,17 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	return nil
 }
 
-// keepToDisks limits the hosts that may boot a VM which has just been shut down. Its own host has its
-// disks, so they need to be located only if that host will no longer do.
+// keepToDisks limits the hosts that may boot a VM which has just been shut down. A reboot that was
+// checked only for the VM's own host stays there, even if that has been closed since: no other may have its disks.
 func (d *Driver) keepToDisks(ctx context.Context, p *pursuit) error {
 	host, _ := d.Fleet.Host(p.vm.Host)
-	willDo := !host.Cordoned && !host.Down && plan.In(host.Host, p.goal.At) && host.Labels.Has(p.vm.Policy.Require)
+	willDo := !p.leavesHost && !host.Down && host.Labels.Has(p.vm.Policy.Require)
 	switch {
 	case p.goal.Job == "" && !p.vm.MayHaveDisk():
 		return nil
 	case p.goal.MayStay && p.goal.Job == "" && willDo:
-		p.fitHosts = []string{p.vm.Host}
+		p.besideDisk = []string{p.vm.Host}
+		p.fitHosts = p.besideDisk
 		return nil
 	}
 	err := d.locate(ctx, p)
