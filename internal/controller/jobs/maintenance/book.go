@@ -165,13 +165,11 @@ func (b *Book) Homes() map[string]string {
 // The VMs that earlier maintenances of the place did not bring back then stay away for good.
 func (b *Book) Leave(by *Maintenance, vm, host string, awaited func(host string) bool) {
 	for _, m := range b.all {
-		switch home := m.homes[vm]; {
-		case home == "":
-		case !m.Ended():
-			return
-		case home != host && awaited(home): // left with m, the home would be forgotten once its host is drained
-			b.ForgetHome(vm)
-			by.homes[vm], by.changed = home, true
+		if home := m.homes[vm]; home != "" && (!m.Ended() || home != host && awaited(home)) {
+			if m.Ended() { // left with m, the home would be forgotten once its host is drained
+				b.ForgetHome(vm)
+				by.homes[vm], by.changed = home, true
+			}
 			return
 		}
 	}
