@@ -9,5 +9,3 @@
 **Cost.** None.
 
 **Test.** `TestADrainRestartsAVMThatTurnsOutTooHot`, for the flag. Only the review's own case has shown the second rule.
-
-A pause, or a cap below the order's, does not set the flag, since either may be brief (`TestOnlyAPauseOrALaterCapHoldsAJobBack`).
