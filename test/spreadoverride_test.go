@@ -10,7 +10,7 @@ vms: [{group: db, count: 2, at: [r0, r1], memory: 16MiB, policy: {max_silence: 2
 steps: [{wait: 1s}]`).up()
 	l.expect(3, "drain r0 --dry-run", "spread")
 	l.expect(0, "drain r0 --ignore-spread --reason dying --deadline 1m", "1 VM moved")
-	l.expect(0, "undrain r0 --return", "1 VM moved")
+	l.expect(0, "undrain r0 --return", "db-0 moved")
 
 	l.ferry("vm", "policy", "db", "--spread=false")
 	l.expect(0, "drain r0 --deadline 1m", "1 VM moved")
