@@ -443,7 +443,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 392: a reflector takes its pace from old downloads](bug-392-a-pace-from-downloads.md) | Fixed. |
 | [Bug 395: rebooted hosts wait behind repairs](bug-395-empty-tables-behind-repairs.md) | Fixed. |
 | [Bug 396: two lookups that are both wrong](bug-396-two-lookups-that-are-both-wrong.md) | Narrowed. |
-| [Bug 397: a drain prefers a host that refuses](bug-397-a-refusing-host-is-preferred.md) | Open. |
+| [Bug 397: a drain prefers a host that refuses](bug-397-a-refusing-host-is-preferred.md) | Fixed. |
 | [Bug 508: a power cut after a live move loses the TPM and the UEFI variables](bug-508-firmware-state-is-not-flushed.md) | Fixed. |
 | [Bug 511: `virsh blockpull` early in a move kills the guest](bug-511-a-block-job-between-two-jobs.md) | Fixed. |
 | [Bug 512: a command on the destination leaves the guest running nowhere](bug-512-a-command-before-the-first-run.md) | Fixed. |
@@ -500,6 +500,12 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 536: a host with an MTU of 1500 takes VMs that need 1550](bug-536-an-mtu-of-1500.md) | Fixed. |
 | [Bug 537: `vm create --interface` takes the host's own uplink](bug-537-the-uplink-becomes-a-port.md) | Fixed. |
 | [Bug 538: upgrading an agent drops its guests' UDP and TCP](bug-538-an-upgrade-drops-offloaded-frames.md) | Fixed. |
+| [Bug 540: `vm reboot` leaves a VM stopped](bug-540-a-reboot-loses-its-room.md) | Fixed. |
+| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed. |
+| [Bug 543: VMs go to an excluded rack, or to a cordoned host](bug-543-exclusions-and-cordons.md) | Fixed. |
+| [Bug 544: agents ignore `--ignore-spread` and `--spread=false`](bug-544-agents-ignore-waived-spread.md) | Fixed. |
+| [Bug 545: returns forget VMs in silence](bug-545-returns-forget-vms.md) | Fixed. |
+| [Bug 674: under load, retries over a path that flaps add nothing](bug-674-retries-that-add-nothing.md) | Fixed. |
 | [Bug 560: `--if-stuck restart` gives up a VM that turns hot](bug-560-a-hot-vm-is-not-restarted.md) | Fixed. |
 | [Bug 561: guests that invent link-local addresses both hold a virtual IP](bug-561-vrrp-from-an-invented-address.md) | Fixed. |
 | [Bug 562: the limit on broadcasts counts deleted VMs](bug-562-deleted-vms-count-against-floods.md) | Fixed. |

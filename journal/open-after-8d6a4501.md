@@ -4,12 +4,11 @@ None of these has a marked test yet. [The known issues](../docs/known-issues.md)
 
 ## New bugs
 
-Independent reviews of libvirt's connector, the operator's tools and the core repeated each of these on 8d6a4501, beside a control. The gate showed the last, once. Rank 1 is lost data or a second copy.
+Independent reviews of libvirt's connector, the operator's tools and the core repeated each of these on 8d6a4501, beside a control. Rank 1 is lost data or a second copy.
 
 | Bug | Rank | What happens |
 | --- | --- | --- |
 | 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. |
-| 674 | 2 | A drain over a path that flaps stayed at 46%, tried both destinations, and ended `partial`. `TestADrainFinishesOverAPathThatFlaps` showed it under load. The cause is not known. |
 
 Independent reviews of this round's fixes found these. Nobody has tried to fix them.
 
@@ -31,7 +30,7 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 
 | Bugs | Subject |
 | --- | --- |
-| 539, 540, 542 to 545 | Restarts, reboots and returns ignore spread, room, health or exclusions, or forget VMs. |
+| 539 | A drain restarts the next VM of a spread group while the last one is still booting, so all can be down at once. |
 | the rest of 558 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. |
 | 559 | vCPUs' pins are broken. |
 | 563, 564 | A called-off pause is reported as too short, and a guest that powers off beside a full disk is `lost`. |
