@@ -528,6 +528,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
 | [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open. |
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
+| [Bug 564: a guest that powers off beside a full disk is `lost`](bug-564-a-shutdown-on-a-full-disk.md) | Fixed. |
+| [Bug 690: a staged copy or a spare gets a running VM killed](bug-690-a-staged-copy-gets-a-vm-killed.md) | Fixed. |
 | [Bug 533: a dry run sends console passwords to hosts that the domain never reaches](bug-533-a-dry-run-sends-passwords.md) | Fixed. |
 | [Bug 552: an orderly restart of libvirtd in the pause keeps the guest paused](bug-552-a-libvirtd-that-hangs-as-it-stops.md) | Fixed. |
 | [Bug 555: a large domain's move is aborted as too slow, on an idle link](bug-555-a-local-pass-taken-for-a-slow-link.md) | Fixed. |

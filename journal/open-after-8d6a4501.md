@@ -24,8 +24,6 @@ These causes are from reading the code.
 | --- | --- |
 | 669 | `keepRecord` keeps only VMs that Ferry boots. |
 
-One lead may be of rank 1: memory that runs out on a destination after a copy is staged may get a resident VM killed.
-
 ## Earlier finds of rank 2 and 3
 
 | Bugs | Subject |
@@ -33,4 +31,4 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 | 539 | A drain restarts the next VM of a spread group while the last one is still booting, so all can be down at once. |
 | the rest of 558 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. |
 | 559 | vCPUs' pins are broken. |
-| 563, 564 | A called-off pause is reported as too short, and a guest that powers off beside a full disk is `lost`. |
+| 563 | A called-off pause is reported as too short. |
