@@ -115,12 +115,13 @@ func TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterAWipe(t *testing.T) {
 	}
 
 	wake()
+	var sequence uint32
 	r.await("the keeper to answer", func() bool { // until its overdue answer has come, it still counts as stuck
-		_, err := r.a.copy().Reassert(t.Context())
+		sequence, err = r.a.copy().Reassert(t.Context())
 		return !errors.Is(err, keeper.ErrNoAnswer)
 	})
-	if sequence := must.Get(r.a.copy().Reassert(t.Context())); sequence != r.ledger.read().VM.Sequence {
-		t.Errorf("the keeper is left with the sequence %d", sequence)
+	if err != nil || sequence != r.ledger.read().VM.Sequence {
+		t.Errorf("the keeper is left with the sequence %d: %v", sequence, err)
 	}
 }
 

@@ -218,7 +218,7 @@ func TestAnOrderByAClockThatTheStoreHasCarriedIsNotByAGuess(t *testing.T) {
 // The first leader had nothing but its wall clock, and no clock that runs now was read beside the order.
 // All that the next leader finds would be the same had the step come before the order, with two hours left.
 func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore(t *testing.T) {
-	bug := knownbug.Expect(t, 47, `has .* left, want an hour`)
+	bug := knownbug.Expect(t, 47, `has (2h0m|1h59m).* left, want an hour`)
 	defer bug.End()
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.orderByAGuess(s.leadByTheStoresUptime)
@@ -236,7 +236,7 @@ func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore(t *test
 
 // The one host that has the time looks the same as one that lies.
 func TestAJobKeepsItsDeadlineThroughAStepAndARebootOfTheStoreAndAllHostsButOne(t *testing.T) {
-	bug := knownbug.Expect(t, 47, `has .* left, want an hour`)
+	bug := knownbug.Expect(t, 47, `has (2h0m|1h59m).* left, want an hour`)
 	defer bug.End()
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.hold()

@@ -51,3 +51,15 @@ func TestACarriedRebootLapsesOnlyWhereAShutdownCouldGoUnheard(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestHasTwoMinutesToObeyAReboot(t *testing.T) {
+	var w rebootWait
+	ordered := time.Now()
+	w.left(true, ordered)
+	if w.left(true, ordered.Add(2*time.Minute-time.Second)) == 0 {
+		t.Error("a guest is moved with its reboot pending before its two minutes are over")
+	}
+	if w.left(true, ordered.Add(2*time.Minute)) != 0 {
+		t.Error("a guest that ignores its power button holds its drain up for over two minutes")
+	}
+}

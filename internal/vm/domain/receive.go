@@ -67,7 +67,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := k.takeQEMU(job, &n); err != nil {
 		return err
 	}
-	if err := errors.Join(disks.CheckOpen(n.QEMU.Pid), job.VetQEMU(n.Config.Arrivals, n.Spec.Name, n.QEMU.Pid)); err != nil {
+	if err := errors.Join(disks.CheckOpen(n.QEMU.Pid), job.VetQEMU(n.Config.Arrivals, offer, n.Spec.Name, n.QEMU.Pid)); err != nil {
 		return err
 	}
 	if err := job.CheckNeighbours(n.Config.Arrivals, offer); err != nil {

@@ -66,11 +66,12 @@ func (h thisHost) vetFiles(rules vet.Rules, files []File) error {
 }
 
 // VetQEMU checks the files that an arriving domain's QEMU has opened, before it is given any of the guest.
-func (c *Conn) VetQEMU(rules vet.Rules, domain string, pid int) error {
+func (c *Conn) VetQEMU(rules vet.Rules, offer Offer, domain string, pid int) error {
 	host, err := c.thisHost()
 	if err != nil {
 		return err
 	}
+	_, rules = offer.withCopies(host, rules)
 	dir := fmt.Sprintf("/proc/%d/fd", pid)
 	descriptors, err := os.ReadDir(dir)
 	if err != nil {
