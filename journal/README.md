@@ -537,6 +537,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 630: a `virsh define` on the destination races with Ferry's](bug-630-an-edit-races-with-the-definition.md) | Fixed. |
 | [Bug 692: an earlier rollout keeps the present one from being put back](bug-692-an-earlier-rollout-comes-back.md) | Fixed. |
 | [Bug 693: one lab's move refuses another lab's domain of that name](bug-693-labs-share-a-barrier.md) | Fixed. |
+| [Bug 698: a running domain with a local disk in libvirt's own directory cannot move](bug-698-a-disk-in-libvirts-directory.md) | Fixed. |
+| [Bug 699: a paused drain gives up long before its deadline](bug-699-a-paused-drain-gives-up.md) | Fixed. |
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |

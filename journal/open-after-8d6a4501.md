@@ -1,34 +1,41 @@
-# Open finds of the reviews of 8d6a4501
+# Open finds of the reviews of 8d6a4501, and of its fixes
 
-None of these has a marked test yet. [The known issues](../docs/known-issues.md) have the earlier finds that lose data.
+None of these has a marked test yet. Rank 1 is lost data or a second copy, rank 2 an outage or a wrong answer, and rank 3 any other broken promise.
+Independent reviews repeated each beside a control, unless its row says otherwise. The causes are from reading the code.
 
-## New bugs
+## In 8d6a4501 too
 
-Independent reviews of libvirt's connector, the operator's tools and the core repeated each of these on 8d6a4501, beside a control. Rank 1 is lost data or a second copy.
+| Bug | Rank | What happens | Cause |
+| --- | --- | --- | --- |
+| the rest of 269 | 1 | libvirt starts a domain from a restored drive's old disk. | `confirmDomain` does not ask `CheckIsNewest`. |
+| 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. | Nobody keeps its record. [A fix](unmerged-669.patch) passed its own test, but the command's tests did not finish with it. |
+| 539 | 2 | A drain restarts the next VM of a spread group while the last one is still booting, so all can be down at once. | A restart counts as over once its guest has started. |
+| 697 | 2 | `ferry vm stop` exits 0 and leaves a domain running, within a second or so of `virsh start`. | A stop does not ask whether libvirt runs the domain unmanaged. |
+| 760 | 2 | After the store restarts while a host is off, its domains on your own network run, but are `lost` or `stopped`. A stop or an evacuation then misses them. | `mayBeReleased` takes no such domain back while its record is stale, and `confirmDomain` does not renew the record. |
+| 764 | 2 | A drain takes a stopped template's disk from under its linked clone, if one is a domain and the other Ferry's own guest. It was not compared with 8d6a4501. | `checkNobodyElseUses` lists only domains, and `checkOwn` only writers. |
+| the rest of 558 | 3 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. | |
+| 559 | 3 | Pinned vCPUs lose their shape, and a boot overrides the hook's pins. | |
+| 563 | 3 | A called-off pause is reported as no longer than its watchdog. | The source caps the figure. |
 
-| Bug | Rank | What happens |
-| --- | --- | --- |
-| 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. |
+## Caused or left by a fix
 
-Independent reviews of this round's fixes found these. Nobody has tried to fix them.
+Nobody has tried to fix these.
 
-| Bug | Rank | What happens |
-| --- | --- | --- |
-| 694 | 1 | An evacuation boots an old image if the share refused writes, the agent was down, and the operator then pivoted to another image. QEMU ignores a failed write to the log of images, so its mark stays last. This is the rest of bug 321. |
-| 695 | 2 | The log of images stays on a share that the domain's disks have left. If that share stalls, a move freezes the guest for the whole stall. If it refuses writes, the domain cannot start. |
-| 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. |
+| Bug | Rank | What happens | Cause |
+| --- | --- | --- | --- |
+| 694 | 1 | An evacuation boots an old image if the share refused writes, the agent was down, and the operator then pivoted to another image. | QEMU ignores a failed write to the log of images, so its mark stays last. This is the rest of bug 321. |
+| 765 | 1 | If the agent has stopped, a copy that reuses a spare can get a resident VM killed when memory runs out. | The spare's guard follows the first copy's keeper, which has ended. This is the rest of bug 690. |
+| 695 | 2 | If a share that a domain's disks have left stalls, a move freezes the guest for the whole stall. If it refuses writes, the domain cannot start. | Bug 321's log of images stays there. |
+| 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. It was seen once. | A prepared copy's port is not checked again. This is the rest of bug 535. |
+| 761 | 2 | A transient domain with a local disk, once stopped, starts only with `--new-disk`. | Bug 321's fix asks for a log of images, which such a domain never has. |
+| 762 | 2 | A stalled share of any shut-off domain keeps its host from taking VMs that have a base image. | Bug 506's fix reads every domain's images, under one lock. |
+| 763 | 2 | A guest with a local overlay on a shared base cannot leave a host of 8d6a4501 for an upgraded one, and the dry run does not say so. | Bug 503's fix needs the source's list of bases, and fails only after the copy. |
 
-These causes are from reading the code.
+## Leads
 
-| Bug | Cause |
-| --- | --- |
-| 669 | `keepRecord` keeps only VMs that Ferry boots. |
-
-## Earlier finds of rank 2 and 3
-
-| Bugs | Subject |
-| --- | --- |
-| 539 | A drain restarts the next VM of a spread group while the last one is still booting, so all can be down at once. |
-| the rest of 558 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. |
-| 559 | vCPUs' pins are broken. |
-| 563 | A called-off pause is reported as too short. |
+- An agent that answers a fence's poll, and misses the next, may be fenced with no probe.
+- After a restart of the store, a host that is passed over may not be sent the route of a VM whose new host is silent.
+- `host remove` does not check a host that is declared down, but answers.
+- A router's interface that has configured an IPv6 address by itself may be refused after its host reboots.
+- A firewall that rejects probes may make a dead host impossible to fence.
+- Admission ignores the limits of memory cgroups.
