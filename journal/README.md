@@ -490,7 +490,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 546: a prepared copy fills the destination's drive](bug-546-a-copy-fills-the-drive.md) | Fixed. |
 | [Bug 549: a domain that lands on its spare cannot boot](bug-549-a-spare-keeps-libvirts-claim.md) | Fixed. |
 | [Bug 558: a dry run passes disks that cannot move](bug-558-disks-that-pass-a-dry-run.md) | Narrowed. |
-| [Open finds of the reviews of 8d6a4501](open-after-8d6a4501.md) | Open, with bugs 660 to 674. |
+| [Open finds of the reviews of 8d6a4501, and of its fixes](open-after-8d6a4501.md) | Open. |
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
 | [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |
