@@ -27,6 +27,7 @@ Nobody has tried to fix these.
 | 765 | 1 | If the agent has stopped, a copy that reuses a spare can get a resident VM killed when memory runs out. | The spare's guard follows the first copy's keeper, which has ended. This is the rest of bug 690. |
 | 695 | 2 | If a share that a domain's disks have left stalls, a move freezes the guest for the whole stall. If it refuses writes, the domain cannot start. | Bug 321's log of images stays there. |
 | 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. It was seen once. | A prepared copy's port is not checked again. This is the rest of bug 535. |
+| the rest of 667 | 3 | A drain shuts down a domain whose disk is on tmpfs, and boots it on its old host. | |
 | 761 | 2 | A transient domain with a local disk, once stopped, starts only with `--new-disk`. | Bug 321's fix asks for a log of images, which such a domain never has. |
 | 762 | 2 | A stalled share of any shut-off domain keeps its host from taking VMs that have a base image. | Bug 506's fix reads every domain's images, under one lock. |
 | 763 | 2 | A guest with a local overlay on a shared base cannot leave a host of 8d6a4501 for an upgraded one, and the dry run does not say so. | Bug 503's fix needs the source's list of bases, and fails only after the copy. |
