@@ -11,7 +11,7 @@ import (
 
 // newLabWithVariable has the domain db-0, with a local disk, a TPM, and "a variable".
 func newLabWithVariable(t *testing.T) (l *lab, uuid string, order func(host, command, state string)) {
-	l = newLab(t, fleetWithLocalDisk("libvirt")).up()
+	l = newLab(t, patientFleetWithLocalDisk("libvirt")).up()
 	order = func(host, command, state string) {
 		l.eventually("libvirt obeys "+command, func() bool {
 			_, err := l.virshOn(host, command, "db-0")

@@ -23,9 +23,14 @@ func (l *lab) labelOn(host, image string) (label handover.DiskLabel) {
 	return label
 }
 
+// patientFleetWithLocalDisk is for tests of outcomes. On busy cores no emulated guest keeps the default max_silence.
+func patientFleetWithLocalDisk(hypervisor string) string {
+	return strings.Replace(fleetWithLocalDisk(hypervisor), "disk: local,", "disk: local, policy: {max_silence: 2s},", 1)
+}
+
 // Bug 509.
 func TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn(t *testing.T) {
-	l := newLab(t, strings.Replace(fleetWithLocalDisk("libvirt"), "racks: 2", "racks: 3", 1)).up()
+	l := newLab(t, strings.Replace(patientFleetWithLocalDisk("libvirt"), "racks: 2", "racks: 3", 1)).up()
 	uuid := l.editDomain("r0h0", func(*libvirtxml.Domain) {}).UUID
 	stop := func(host string) {
 		must.Get(l.virshOn(host, "destroy", "db-0"))
@@ -104,7 +109,7 @@ func TestADomainInDoubtThatIsDeletedKeepsItsTPMAndItsDisks(t *testing.T) {
 
 // Bug 548.
 func TestADiskIsTakenBackOnceItsLabelCanBeWritten(t *testing.T) {
-	l := newLab(t, fleetWithLocalDisk("qemu")).up()
+	l := newLab(t, patientFleetWithLocalDisk("qemu")).up()
 	chattr := func(change string) {
 		must.Do(t, exec.Command("chattr", change, l.onDrive("r0h0", ".ferry-label.db-0.raw")).Run())
 	}
@@ -118,7 +123,7 @@ func TestADiskIsTakenBackOnceItsLabelCanBeWritten(t *testing.T) {
 }
 
 func TestADomainWhoseImageCannotBeFollowedIsRefusedInTheDryRun(t *testing.T) {
-	l := newLab(t, fleetWithLocalDisk("libvirt")).up()
+	l := newLab(t, patientFleetWithLocalDisk("libvirt")).up()
 	must.Do(t, exec.Command("qemu-img", "create", "-f", "qed", l.onDrive("r0h0", "more.qed"), "16M").Run())
 	must.Get(l.virshOn("r0h0", "destroy", "db-0"))
 	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/more.qed"), "vdb", "--subdriver", "qed", "--config"))

@@ -158,6 +158,7 @@ func TestARolloutSendsNoVMToAHostThatTenantsCannotReach(t *testing.T) {
 	agent := l.kill("r1h0")
 	agent.sh("nft 'add table ip patch; add chain ip patch in { type filter hook input priority 0; }; add rule ip patch in udp dport 4789 drop'")
 	agent.start()
+	l.awaitAudit() // until the new agent has answered, a dry run may go by the old one's last report
 	l.eventually("r1h0 answers", func() bool { return l.try("rollout", "r1h0", "--dry-run").code == 0 })
 	l.expect(1, "rollout r1h0 r0 --no-reboot --run true --return-within 10s", "the canary, r1h0, has failed", "gets no VXLAN packets")
 	if host := l.vm("idle-0").Host; host != "r0h0" {
