@@ -36,7 +36,7 @@ Nobody has tried to fix these.
 
 Each failed once while the gate shared its cores with other labs, and then passed twice on idle ones. Neither cause is known.
 
-- In `TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted`, libvirt killed the guest during a later attempt of its move, and Ferry did not boot it in time.
+- In `TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted`, libvirt killed the guest during a later attempt of its move, and Ferry did not boot it. That happened once more in the gate alone, and in none of eight runs beside it. The keeper ended within 80 ms, and libvirt logged no start. We infer that it refused the keeper's one try, so the keeper now tries for 5 s. That is not shown to be the cause.
 - In `TestMovesOfADomainLoseNoRequest`, the domain fell 8 s behind its requests, and lost 11,410 of them. That test has failed in the gate before.
 
 ## Leads

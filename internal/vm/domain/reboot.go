@@ -1,9 +1,11 @@
 package domain
 
 import (
+	"context"
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -57,15 +59,29 @@ func (k *domainKeeper) notePoweredOff() {
 
 // bootInLibvirtsPlace is for a QEMU that libvirt calls crashed. It reports whether the domain runs again.
 func (k *domainKeeper) bootInLibvirtsPlace(now situation) bool {
-	if !now.Owed.Abort || now.RestartsAs == "" || now.daemon == nil {
+	if !now.Owed.Abort || now.RestartsAs == "" {
 		return false
 	}
 	k.mu.Lock()
 	owed := k.await(stopEventWait, func() bool { return k.note.Owed.Restart }) // a keeper that was stuck is behind with the events
 	k.mu.Unlock()
-	if !owed || now.Unsettled || k.allowBoot(now) != nil {
+	if !owed || now.Unsettled {
 		return false
 	}
-	_, err := now.daemon.DomainCreateXML(now.RestartsAs, 0)
-	return err == nil
+	// libvirt may still be winding up the migration whose QEMU it has killed, and refuse for a moment.
+	ctx, cancel := context.WithTimeout(context.Background(), bootRetryLimit)
+	defer cancel()
+	return wait.Until(ctx, func() error {
+		k.mu.Lock()
+		now.daemon = k.daemon
+		k.mu.Unlock()
+		if now.daemon == nil {
+			return libvirt.ErrNoAnswer
+		}
+		if err := k.allowBoot(now); err != nil {
+			return err
+		}
+		_, err := now.daemon.DomainCreateXML(now.RestartsAs, 0)
+		return err
+	}) == nil
 }

@@ -60,6 +60,9 @@ const (
 	// stopEventWait is how long libvirt has to say why a QEMU has exited.
 	stopEventWait = 2 * time.Second
 
+	// bootRetryLimit is how long a keeper tries to boot a guest that libvirt has killed in place of a restart. It is a guess.
+	bootRetryLimit = 5 * time.Second
+
 	// monitorWait is how long a QEMU has to make its disks active again, while libvirt is kept from it.
 	monitorWait = 5 * time.Second
 
