@@ -32,11 +32,10 @@ Nobody has tried to fix these.
 | 762 | 2 | A stalled share of any shut-off domain keeps its host from taking VMs that have a base image. | Bug 506's fix reads every domain's images, under one lock. |
 | 763 | 2 | A guest with a local overlay on a shared base cannot leave a host of 8d6a4501 for an upgraded one, and the dry run does not say so. | Bug 503's fix needs the source's list of bases, and fails only after the copy. |
 
-## Failures of tests on an overloaded machine
+## A failure on an overloaded machine
 
-Each failed once while the gate shared its cores with other labs, and then passed twice on idle ones. Neither cause is known.
+It failed once while the gate shared its cores with other labs, and passed in the gate alone. Its cause is not known.
 
-- In `TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted`, libvirt killed the guest during a later attempt of its move, and Ferry did not boot it. That happened once more in the gate alone, and in none of eight runs beside it. The keeper ended within 80 ms, and libvirt logged no start. We infer that it refused the keeper's one try, so the keeper now tries for 5 s. That is not shown to be the cause.
 - In `TestMovesOfADomainLoseNoRequest`, the domain fell 8 s behind its requests, and lost 11,410 of them. That test has failed in the gate before.
 
 ## Leads

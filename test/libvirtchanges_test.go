@@ -144,7 +144,12 @@ func TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted(t *testing.T) {
 	l.moveUntil(struck)
 	here.sh(`while %s; do sleep 0.05; done`, guestIsOff)
 	here.kill(keeper)
-	l.eventually("the guest is restarted", func() bool { return strings.Contains(here.console("db"), "R") })
+	l.eventually("the guest is restarted", func() bool {
+		if len(here.pids("libvirtd")) == 0 { // libvirt 9 at times crashes as it kills that QEMU, and systemd would start it again
+			here.startLibvirt()
+		}
+		return strings.Contains(here.console("db"), "R")
+	})
 	l.try("attach", "struck")
 	l.eventually("Ferry has the domain back", func() bool { return l.vm("db").State == "running" })
 	l.ferry("move", "db", "--to", there.name)

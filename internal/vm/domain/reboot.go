@@ -68,7 +68,7 @@ func (k *domainKeeper) bootInLibvirtsPlace(now situation) bool {
 	if !owed || now.Unsettled {
 		return false
 	}
-	// libvirt may still be winding up the migration whose QEMU it has killed, and refuse for a moment.
+	// libvirt 9 can crash as it kills that QEMU, and is then started again.
 	ctx, cancel := context.WithTimeout(context.Background(), bootRetryLimit)
 	defer cancel()
 	return wait.Until(ctx, func() error {

@@ -61,7 +61,7 @@ const (
 	stopEventWait = 2 * time.Second
 
 	// bootRetryLimit is how long a keeper tries to boot a guest that libvirt has killed in place of a restart. It is a guess.
-	bootRetryLimit = 5 * time.Second
+	bootRetryLimit = 30 * time.Second
 
 	// monitorWait is how long a QEMU has to make its disks active again, while libvirt is kept from it.
 	monitorWait = 5 * time.Second
