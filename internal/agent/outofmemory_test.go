@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -42,6 +43,35 @@ func TestAHostThatRunsOutOfMemoryFreesWhatOnlyAMoveNeeds(t *testing.T) {
 			if report := r.moveUntilCommitted(); report.Frozen != report.Digest {
 				t.Errorf("the next move reports %+v", report)
 			}
+		})
+	}
+}
+
+// Bug 765. The spare's guard was started for another copy, or for none.
+func TestACopyThatBeganAsASpareGivesWayWithoutItsAgent(t *testing.T) {
+	for name, abort := range map[string]func(*host){
+		"this agent's copy":     (*host).resetConnections,
+		"the last agent's copy": func(h *host) { h.killAgent(); h.startAgent() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSpareRig(t)
+			r.prepare()
+			memory := must.Get(r.b.copy().Keeper().Memory().Detached())
+			defer memory.File.Close()
+			abort(r.b)
+			r.await("a spare", r.hasSpare)
+			r.awaitRest()
+			r.prepare()
+			bait, guardEnded := oomtest.Bait(t, r.vm.Name), r.b.copy().MemoryFreed()
+			r.b.killAgent()
+			defer r.b.startAgent()
+			select {
+			case <-guardEnded:
+				t.Fatal("the guard has ended with the agent")
+			case <-time.After(time.Second): // a slow machine can only make this pass
+			}
+			must.Do(t, bait.Kill())
+			r.await("the memory to be given up", func() bool { return must.Get(memory.Allocated()) == 0 })
 		})
 	}
 }

@@ -20,18 +20,25 @@ type expendable struct {
 	qemu *oom.Victim // of a domain, once libvirt has started it
 }
 
-// guardMemory leaves a copy without a guard if none can be started. A drain matters more.
+// guardMemory starts a guard, unless the copy has its spare's. It leaves a copy without one if none
+// can be started. A drain matters more.
 func (h *Host) guardMemory(c *Copy) {
 	memory := oom.Memory{VM: c.spec.Name, Size: c.spec.Memory}
 	if kept := c.Keeper(); kept != nil {
-		memory.File, memory.Holder = kept.Memory().File, kept.Process()
+		memory.File = kept.Memory().File
 	} else if kept := c.Domain(); kept != nil {
 		memory.File = kept.Staged().Cache()
 	} else {
 		return
 	}
 	var err error
-	if c.expendable.guard, err = oom.NewGuard(h.ctx, memory, h.config.Log); err != nil {
+	if c.expendable.guard == nil {
+		c.expendable.guard, err = oom.NewGuard(h.ctx, memory, h.config.Log)
+	}
+	if kept := c.Keeper(); kept != nil && err == nil {
+		err = c.expendable.guard.Follow(kept.Process())
+	}
+	if err != nil {
 		c.log.Warn("the staged copy cannot give way if the host runs out of memory", "error", err)
 	}
 }

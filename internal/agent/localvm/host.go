@@ -288,9 +288,8 @@ func (h *Host) Stage(ctx context.Context, spec fleet.Spec, inUse fleet.Bytes, la
 	}
 	if spare != nil {
 		c.expendable.guard = spare.guard
-	} else {
-		h.guardMemory(c)
 	}
+	h.guardMemory(c)
 	return c, spare != nil, nil
 }
 

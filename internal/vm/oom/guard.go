@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,9 @@ type Guard struct {
 	token *os.File // an eventfd that can be read once. Whoever reads it decides what becomes of the memory.
 	freed chan struct{}
 	close context.CancelFunc
+
+	linkMu sync.Mutex
+	link   *ipc.Conn // to the process
 }
 
 // Memory is what a Guard guards. The caller still owns its files.
@@ -36,10 +40,6 @@ type Memory struct {
 	VM   string
 	File *os.File    // a memfd
 	Size fleet.Bytes // to which that may grow
-
-	// Holder, unless nil, is the pidfd of another process that holds the file. If the caller dies, or
-	// its context ends, the guard lasts as long as that process.
-	Holder *os.File
 }
 
 // NewGuard fails if an earlier guard of the file has not ended, since that could still free it.
@@ -57,23 +57,28 @@ func NewGuard(ctx context.Context, m Memory, log *slog.Logger) (*Guard, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	g := &Guard{token: os.NewFile(uintptr(token), "token"), freed: make(chan struct{})}
+	link, guardsEnd, err := ipc.Pair()
+	if err != nil {
+		unix.Close(token)
+		return nil, err
+	}
+	defer guardsEnd.Close()
+	g := &Guard{token: os.NewFile(uintptr(token), "token"), link: link, freed: make(chan struct{})}
 	cmd := hypervisor.Self(guardName, m.VM)
-	cmd.Args = append(cmd.Args, strconv.FormatInt(int64(m.Size), 10), strconv.FormatBool(m.Holder != nil))
+	cmd.Args = append(cmd.Args, strconv.FormatInt(int64(m.Size), 10))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
-	cmd.ExtraFiles = []*os.File{file, g.token, m.Holder}
-	callerLives, err := cmd.StdinPipe()
-	if err == nil {
-		err = cores.Start(cmd)
-	}
-	if err != nil {
+	cmd.ExtraFiles = []*os.File{file, g.token, guardsEnd}
+	if err := cores.Start(cmd); err != nil {
+		link.Close()
 		g.token.Close()
 		return nil, fmt.Errorf("start the guard of %s's memory: %w", m.VM, err)
 	}
 	ctx, g.close = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() {
-		callerLives.Close()
+		g.linkMu.Lock()
+		defer g.linkMu.Unlock()
+		link.Close()
 		g.token.Close()
 	})
 	go func() {
@@ -100,6 +105,17 @@ func openLocked(ctx context.Context, file *os.File) (*os.File, error) {
 		return nil, err
 	}
 	return again, nil
+}
+
+// Follow takes the pidfd of another process that now holds the file, in place of any earlier one.
+// If the caller dies, or its context ends, the guard lasts as long as that process.
+func (g *Guard) Follow(holder *os.File) error {
+	if g == nil {
+		return nil
+	}
+	g.linkMu.Lock()
+	defer g.linkMu.Unlock()
+	return g.link.Send(struct{}{}, holder)
 }
 
 // Freed is closed once the memory has been freed. It means nothing after Keep or Close.

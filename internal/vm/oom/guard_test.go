@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/cgroup"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -32,14 +33,14 @@ var contents = bytes.Repeat([]byte{7}, int(fleet.MiB))
 
 // guarded returns memory whose last megabyte is written.
 func guarded(t *testing.T) (memory.Region, *oom.Guard, *os.Process) {
-	return guardedWith(t.Context(), t, nil)
+	return guardedWith(t.Context(), t)
 }
 
-func guardedWith(ctx context.Context, t *testing.T, holder *os.File) (memory.Region, *oom.Guard, *os.Process) {
+func guardedWith(ctx context.Context, t *testing.T) (memory.Region, *oom.Guard, *os.Process) {
 	region := must.Get(hypervisor.NewMemory(size))
 	t.Cleanup(func() { region.File.Close() })
 	must.Get(region.File.WriteAt(contents, int64(size-fleet.MiB)))
-	guard := must.Get(oom.NewGuard(ctx, oom.Memory{VM: t.Name(), File: region.File, Size: size, Holder: holder}, slog.Default()))
+	guard := must.Get(oom.NewGuard(ctx, oom.Memory{VM: t.Name(), File: region.File, Size: size}, slog.Default()))
 	return region, guard, oomtest.Bait(t, t.Name())
 }
 
@@ -75,7 +76,8 @@ func TestAGuardOutlivesItsCallerAndAdmitsNoOther(t *testing.T) {
 	self := os.NewFile(uintptr(must.Get(unix.PidfdOpen(os.Getpid(), 0))), "holder")
 	defer self.Close()
 	caller, die := context.WithCancel(t.Context())
-	region, guard, bait := guardedWith(caller, t, self)
+	region, guard, bait := guardedWith(caller, t)
+	must.Do(t, guard.Follow(self))
 	die()
 	next := oom.Memory{VM: t.Name(), File: region.File, Size: size}
 	impatient, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -139,20 +141,37 @@ func TestAHostThatRunsOutOfMemoryLosesOnlyTheCopy(t *testing.T) {
 	}
 }
 
-// newMemoryCgroup makes one without swap, under the caller's own.
+// newMemoryCgroup makes one without swap, as near to the caller's own as the kernel allows.
 func newMemoryCgroup(t *testing.T, limit fleet.Bytes) (dir string) {
-	groups := must.Get(must.Get(procfs.Self()).Cgroups())
-	i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return slices.Contains(g.Controllers, "memory") })
-	if i < 0 {
-		t.Skip("under version 2, a cgroup that has processes can have no child with a limit on memory")
-	}
-	dir = must.Get(os.MkdirTemp(filepath.Join("/sys/fs/cgroup/memory", groups[i].Path), "ferry-test-"))
+	parent, limitFile, swapFile := memoryController()
+	dir = must.Get(os.MkdirTemp(parent, "ferry-test-"))
 	t.Cleanup(func() {
 		for deadline := time.Now().Add(time.Minute); errors.Is(unix.Rmdir(dir), unix.EBUSY) && time.Now().Before(deadline); {
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
-	must.Do(t, os.WriteFile(filepath.Join(dir, "memory.limit_in_bytes"), fmt.Append(nil, int64(limit)), 0))
-	must.Do(t, os.WriteFile(filepath.Join(dir, "memory.swappiness"), []byte("0"), 0))
+	if err := os.WriteFile(filepath.Join(dir, limitFile), fmt.Append(nil, int64(limit)), 0); err != nil {
+		t.Fatalf("%v; enable the memory controller in %s", err, parent)
+	}
+	if _, err := os.Stat(filepath.Join(dir, swapFile)); err == nil { // a kernel without swap has none
+		must.Do(t, os.WriteFile(filepath.Join(dir, swapFile), []byte("0"), 0))
+	}
 	return dir
+}
+
+// memoryController returns a cgroup whose children can have a limit on memory, and the names of their settings.
+// Under version 2 that cannot be one with processes, so it is an ancestor of the caller's.
+func memoryController() (dir, limitFile, swapFile string) {
+	for _, group := range must.Get(must.Get(procfs.Self()).Cgroups()) {
+		if slices.Contains(group.Controllers, "memory") {
+			return filepath.Join("/sys/fs/cgroup/memory", group.Path), "memory.limit_in_bytes", "memory.swappiness"
+		}
+	}
+	root := must.Get(cgroup.Dir("/"))
+	for dir = must.Get(cgroup.DirOf(os.Getpid())); dir != root; dir = filepath.Dir(dir) {
+		if bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, "cgroup.subtree_control"))), []byte("memory")) {
+			break
+		}
+	}
+	return dir, "memory.max", "memory.swap.max"
 }

@@ -1,7 +1,6 @@
 package oom
 
 import (
-	"io"
 	"os"
 	"strconv"
 	"time"
@@ -23,13 +22,13 @@ import (
 const guardName, baitName = "ferry-memory-guard", "ferry-oom-bait"
 
 // These are the descriptors that a guard is given.
-const fileFd, tokenFd, holderFd = 3, 4, 5
+const fileFd, tokenFd, linkFd = 3, 4, 5
 
 // An init function has the main thread to itself, and only the thread that started the bait can trace it.
 func init() {
 	switch os.Args[0] {
 	case guardName:
-		if err := guard(os.Args[1], os.Args[2], os.Args[3] == "true"); err != nil {
+		if err := guard(os.Args[1], os.Args[2]); err != nil {
 			unix.Exit(1)
 		}
 		unix.Exit(0)
@@ -39,7 +38,7 @@ func init() {
 }
 
 // guard is the life of a guard.
-func guard(vm, sizeText string, hasHolder bool) error {
+func guard(vm, sizeText string) error {
 	size, err := strconv.ParseInt(sizeText, 10, 64)
 	if err != nil {
 		return err
@@ -54,9 +53,7 @@ func guard(vm, sizeText string, hasHolder bool) error {
 		awaitStop(bait.Pid)
 	}()
 	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin) // until the caller has hung up
-		for hasHolder && ipc.Await(tokenFd, time.Now()) && !ipc.Await(holderFd, time.Now().Add(time.Hour)) {
-		}
+		awaitHolders()
 		takeToken(tokenFd)
 		bait.Kill()
 	}()
@@ -76,6 +73,23 @@ func guard(vm, sizeText string, hasHolder bool) error {
 		free(fileFd, ballast, size)
 	}
 	return nil
+}
+
+// awaitHolders returns once the caller has hung up, and the last holder that it named has ended or keeps the memory.
+func awaitHolders() {
+	caller := ipc.New(os.NewFile(linkFd, "caller"))
+	var holder *os.File
+	for {
+		passed, err := caller.Receive(new(struct{}))
+		if err != nil || len(passed) != 1 {
+			break
+		}
+		holder.Close()
+		holder = passed[0]
+	}
+	defer holder.Close()
+	for holder != nil && ipc.Await(tokenFd, time.Now()) && !ipc.Await(ipc.Descriptor(holder), time.Now().Add(time.Hour)) {
+	}
 }
 
 func startBait(vm string) (*os.Process, error) {
