@@ -542,6 +542,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
+| [Bug 765: a copy that reuses a spare loses its guard with its agent](bug-765-a-reused-spare-loses-its-guard.md) | Fixed. |
 | [Bug 766: a guest that was to restart stays down if libvirtd crashes](bug-766-libvirtd-crashes-as-it-kills-qemu.md) | Fixed. |
 
 ## Writing an entry

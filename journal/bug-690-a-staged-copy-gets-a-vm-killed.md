@@ -32,9 +32,9 @@ Two processes for each staged copy or spare, and ballast of a 32nd of its size, 
 
 ## What is left
 
-- A copy of less than 64 MiB has no guard. Nor has one whose guard was killed or may not trace, which the agent logs, nor one that began as a spare while its agent is down.
+- A copy of less than 64 MiB has no guard. Nor has one whose guard was killed or may not trace, which the agent logs.
 - If other programs take the ballast before a waiting write has ended, the guard is stuck, and the kernel picks another victim after two seconds.
-- It was tested in memory cgroups of version 1, and never on a whole host that ran out. The domain's test kills the bait itself.
+- It was tested in memory cgroups, and never on a whole host that ran out. The domain's test kills the bait itself.
 
 ## Tests
 

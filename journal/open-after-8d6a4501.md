@@ -24,7 +24,6 @@ Nobody has tried to fix these.
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
 | 694 | 1 | An evacuation boots an old image if the share refused writes, the agent was down, and the operator then pivoted to another image. | QEMU ignores a failed write to the log of images, so its mark stays last. This is the rest of bug 321. |
-| 765 | 1 | If the agent has stopped, a copy that reuses a spare can get a resident VM killed when memory runs out. | The spare's guard follows the first copy's keeper, which has ended. This is the rest of bug 690. |
 | 695 | 2 | If a share that a domain's disks have left stalls, a move freezes the guest for the whole stall. If it refuses writes, the domain cannot start. | Bug 321's log of images stays there. |
 | 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. It was seen once. | A prepared copy's port is not checked again. This is the rest of bug 535. |
 | the rest of 667 | 3 | A drain shuts down a domain whose disk is on tmpfs, and boots it on its old host. | |
