@@ -1,9 +1,15 @@
 # Bug 689: a crash during a rack's command passes for its reboot
 
-**Open.** An independent review of the fixes to rollouts found it. A host lost power while a command ran that only scheduled a later reboot. The rack was reopened when the command returned, and the reboot then killed two VMs.
+Fixed. An independent review of the fixes to rollouts found it.
 
-**Cause.** Any new boot since the command began counts. The hosts' reports look the same as for a command that reboots its hosts, and waits for them.
+**How it showed.** A host lost power while a command ran that only asked for a later reboot. The rack was reopened when the command returned, and the reboot then killed two VMs.
 
-**What is left to try.** A host that has a shutdown scheduled with systemd already stays closed. For any other reboot, the command would have to say which boot it expects. No attempt has been made.
+**Cause.** Any new boot since the command began counted.
 
-**Test.** `TestACrashDuringTheCommandDoesNotPassForItsReboot`, which is marked to fail.
+**Fix.** A shutdown stops the agent, which already left a note of that. The agent now reports whether its host's boot followed such a stop. A boot that did not keeps its rack closed until the next boot, `--return-within`, or `ferry undrain`. That covers a crash after the command has returned, too.
+
+Nothing tells a crash from a reset that the command has ordered, so such a command says `--hard-reset`. Learning that from the canary was considered and dropped: the canary is the rack that crashed in the report. Inside a command, `ferry lab power` stands for a shutdown, so the guide's example needs no flag.
+
+**Cost.** A command that resets its hosts, and does not say so, takes `--return-within` for each rack. An agent of 8d6a4501 reports no crash, and nor does one that had been stopped by hand before it.
+
+**Tests.** `TestACrashDuringTheCommandDoesNotPassForItsReboot`, which was marked to fail, `TestACommandThatSaysItResetsItsHostsIsNotHeldUp` and `TestOnlyABootsFirstAgentJudgesWhetherTheHostHasCrashed`. `TestNothingCallsARackSafeThatItsRolloutWillReopen`, the audit's rollouts and a scenario's `rollout` step cut the power from outside the command, and now give the flag.

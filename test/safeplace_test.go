@@ -17,7 +17,7 @@ func TestADrainAnswersForEveryPlaceThatItNamed(t *testing.T) {
 // Bugs 526, 531 and 650: the command drains its own rack, and never reboots it.
 func TestNothingCallsARackSafeThatItsRolloutWillReopen(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	l.ferry("rollout", "r0", "--id", "night", "--detach", "--run", `"/proc/$PPID/exe" drain $FERRY_RACK`)
+	l.ferry("rollout", "r0", "--id", "night", "--detach", "--hard-reset", "--run", `"/proc/$PPID/exe" drain $FERRY_RACK`)
 	l.eventuallySays("status", "r0 waits for its hosts")
 	l.eventuallySays("status", "in-rollout")
 	l.expect(3, "host check r0 --wait 0", "is NOT safe")

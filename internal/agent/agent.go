@@ -114,8 +114,9 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		return err
 	}
 	defer listener.Close()
-	thisRun := beginRun(filepath.Join(node.Data, "stopped-on-purpose"))
+	thisRun := beginRun(filepath.Join(node.Data, rehearsal.StopNote))
 	defer thisRun.end(ctx, node.Log)
+	boot := findBoot(config.Run, thisRun.afterStop, node.Log)
 
 	kernel, routes, err := platform.OpenKernel(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Log: node.Log})
 	if err != nil {
@@ -191,7 +192,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 
 	answers := &api{
 		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
-		run: thisRun, boot: findBoot(config.Run), disks: mover.disks, writers: mover.writers, identity: node.Identity, pathRate: platform.PathRate,
+		run: thisRun, boot: boot, disks: mover.disks, writers: mover.writers, identity: node.Identity, pathRate: platform.PathRate,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}

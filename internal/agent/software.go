@@ -2,6 +2,9 @@ package agent
 
 import (
 	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
@@ -10,11 +13,25 @@ import (
 )
 
 // findBoot returns the boot of the host with that run directory.
-func findBoot(run string) software.Boot {
+//
+// A shutdown stops the agent, and a crash does not. Only a boot's first agent can tell which it was, by
+// afterStop, so it leaves the answer for the later ones.
+func findBoot(run string, afterStop bool, log *slog.Logger) software.Boot {
+	boot := software.ThisBoot()
 	if at, inLab := rehearsal.PoweredOn(run); inLab {
-		return software.Boot{ID: fmt.Sprint(at.UnixNano()), At: at}
+		boot = software.Boot{ID: fmt.Sprint(at.UnixNano()), At: at}
 	}
-	return software.ThisBoot()
+	path := filepath.Join(run, "unclean-boot")
+	note, _ := os.ReadFile(path) // which a boot's first agent does not find
+	var id string
+	if _, err := fmt.Sscanln(string(note), &id, &boot.Unclean); err == nil && id == boot.ID {
+		return boot
+	}
+	boot.Unclean = !afterStop
+	if err := os.WriteFile(path, fmt.Appendln(nil, boot.ID, boot.Unclean), 0o600); err != nil {
+		log.Warn("cannot note for the next agent whether this boot has followed a crash", "error", err)
+	}
+	return boot
 }
 
 // addSoftware says in a status what the host runs.

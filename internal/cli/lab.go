@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -149,7 +150,8 @@ func labPowerCommand() *cobra.Command {
 		Use:   "power off|on|cycle NODE|RACK...",
 		Short: "Fail or reboot hosts, racks or control machines of the lab that is up",
 		Long: `Power cuts or restores the power of nodes of the lab that is up. A cut is the fault
-"crash": the node's VMs die with it. "cycle" cuts the power and restores it, which is a reboot.`,
+"crash": the node's VMs die with it. "cycle" cuts the power and restores it, which is a reboot.
+Inside a rollout's command, a cut stands for a shutdown, so the rollout takes it for no crash.`,
 		Example: `  ferry lab power off r0h0 r1h0
   ferry rollout --all --run 'ferry lab power cycle $FERRY_HOSTS'`,
 		Args: cobra.MinimumNArgs(2),
@@ -165,7 +167,7 @@ func labPowerCommand() *cobra.Command {
 		}
 		for i, on := range states {
 			wait.For(cmd.Context(), time.Duration(i)**dark)
-			if err := lab.SetPower(client.LabDir(), args[1:], on); err != nil {
+			if err := lab.SetPower(client.LabDir(), args[1:], on, os.Getenv(claimVariable) != ""); err != nil {
 				return badInput(err)
 			}
 		}

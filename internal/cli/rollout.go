@@ -35,7 +35,8 @@ canary. VMs go to racks that are done, so most move only once, and they stay the
 The command gets the rack in FERRY_RACK, and its hosts in FERRY_HOSTS, separated by
 spaces. It runs once for each rack. The rack stays closed if the command fails, and
 otherwise until its hosts have rebooted. Give --no-reboot for a command that reboots
-nothing. Without --run, a rack is done at "ferry undrain".
+nothing, and --hard-reset for one that cuts the power. Without --run, a
+rack is done at "ferry undrain".
 
 A rack that cannot be made safe is left out, and so is a host that is dead or does not
 return. The rollout stops by itself if the canary fails, or too many hosts do. You can
@@ -67,6 +68,9 @@ been replaced. Exit code 1 means that something old is left, which the command n
 	// --no-reboot lets a rack reopen a few seconds after its command. It is off because a reboot that came later would
 	// kill the VMs that had arrived. Turn it on for an upgrade of QEMU. See journal/bug-650-a-late-reboot.md.
 	flags.BoolVar(&order.NoReboot, "no-reboot", false, "the command reboots no host, so reopen each rack without waiting for that")
+	// --hard-reset saves each rack --return-within. It is off because a crash then passes for a reset that is still to
+	// come. Turn it on if the command cuts the power before it returns. See journal/bug-689-a-crash-passes-for-a-reboot.md.
+	flags.BoolVar(&order.HardReset, "hard-reset", false, "the command resets hosts with no shutdown, so do not take that for a crash")
 	// For why --dry-run and --detach are off, and when to use them, see the same flags in order.go.
 	flags.BoolVar(&order.DryRun, "dry-run", false, "print the waves, the time and every blocker, and change nothing")
 	detach := flags.Bool("detach", false, "return as soon as the rollout is accepted")

@@ -27,8 +27,8 @@ const execSocket = sandbox.RunDir + "/exec"
 type request struct {
 	Tenant, Host string
 
-	Nodes []string
-	On    bool
+	Nodes        []string
+	On, ShutDown bool
 }
 
 type portReply struct {
@@ -74,7 +74,7 @@ func serve(ctx context.Context, bed *testbed.Testbed, conn net.Conn) {
 	reply := func(r portReply) { _ = json.NewEncoder(conn).Encode(r) } // the borrower may have gone
 	if len(request.Nodes) > 0 {
 		var outcome portReply
-		if err := setPower(bed, request.Nodes, request.On); err != nil {
+		if err := setPower(bed, request.Nodes, request.On, request.ShutDown); err != nil {
 			outcome.Error = err.Error()
 		}
 		reply(outcome)

@@ -61,7 +61,7 @@ func (s *shift) newNight() *night {
 // play follows the runbook until the rollout has ended, and checks what it then says.
 func (n *night) play() {
 	const script = `echo "$FERRY_HOSTS" >%[1]s/new.$$ && mv %[1]s/new.$$ %[1]s/$FERRY_RACK.$$ && while [ -e %[1]s/$FERRY_RACK.$$ ]; do sleep 0.1; done`
-	order := []string{"--id", n.id, "--at-once", fmt.Sprint(racksAtOnce), "--deadline", "100s", "--run", fmt.Sprintf(script, n.dir)}
+	order := []string{"--id", n.id, "--at-once", fmt.Sprint(racksAtOnce), "--deadline", "100s", "--hard-reset", "--run", fmt.Sprintf(script, n.dir)}
 	n.serveCommands()
 	var answers [2]*record.Command
 	ended := eventually(3*patience, func() bool {

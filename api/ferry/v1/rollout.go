@@ -59,7 +59,7 @@ const ClaimLease = 30 * time.Second
 // Repeats reports whether an order asks for the same work as an earlier one, for the same reason.
 func (o *RolloutOrder) Repeats(earlier *RolloutOrder) bool {
 	return !o.DryRun && o.All == earlier.All && slices.Equal(o.Racks, earlier.Racks) && o.Command == earlier.Command &&
-		o.Reason == earlier.Reason && max(o.AtOnce, 1) == earlier.AtOnce && o.ExpectsReboots() == earlier.ExpectsReboots()
+		o.Reason == earlier.Reason && max(o.AtOnce, 1) == earlier.AtOnce && o.ExpectsReboots() == earlier.ExpectsReboots() && o.HardReset == earlier.HardReset
 }
 
 // ExpectsReboots reports whether the order keeps every host closed until it has rebooted.

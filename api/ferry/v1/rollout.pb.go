@@ -48,6 +48,9 @@ type RolloutOrder struct {
 	Reboots bool `protobuf:"varint,9,opt,name=reboots,proto3" json:"reboots,omitempty"`
 	// The command reboots no host, so a rack is reopened a few seconds after it.
 	NoReboot bool `protobuf:"varint,13,opt,name=no_reboot,json=noReboot,proto3" json:"no_reboot,omitempty"`
+	// The command resets its hosts with no shutdown. Otherwise such a boot is taken for a crash, and its
+	// rack stays closed until the next, or for `return_within`.
+	HardReset bool `protobuf:"varint,14,opt,name=hard_reset,json=hardReset,proto3" json:"hard_reset,omitempty"`
 	// How long a rack's hosts have to come back, once its command has ended. Left out: 20 minutes,
 	// or a tenth of the deadline if that is less.
 	ReturnWithin *durationpb.Duration `protobuf:"bytes,10,opt,name=return_within,json=returnWithin,proto3" json:"return_within,omitempty"`
@@ -157,6 +160,13 @@ func (x *RolloutOrder) GetReboots() bool {
 func (x *RolloutOrder) GetNoReboot() bool {
 	if x != nil {
 		return x.NoReboot
+	}
+	return false
+}
+
+func (x *RolloutOrder) GetHardReset() bool {
+	if x != nil {
+		return x.HardReset
 	}
 	return false
 }
@@ -1474,7 +1484,7 @@ var File_api_ferry_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x03\n" +
+	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd5\x03\n" +
 	"\fRolloutOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x10\n" +
@@ -1485,7 +1495,9 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x18\n" +
 	"\acommand\x18\b \x01(\tR\acommand\x12\x18\n" +
 	"\areboots\x18\t \x01(\bR\areboots\x12\x1b\n" +
-	"\tno_reboot\x18\r \x01(\bR\bnoReboot\x12>\n" +
+	"\tno_reboot\x18\r \x01(\bR\bnoReboot\x12\x1d\n" +
+	"\n" +
+	"hard_reset\x18\x0e \x01(\bR\thardReset\x12>\n" +
 	"\rreturn_within\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\freturnWithin\x12&\n" +
 	"\fmax_failures\x18\v \x01(\x05H\x00R\vmaxFailures\x88\x01\x01\x12#\n" +

@@ -2951,7 +2951,9 @@ type Software struct {
 	Boot    string `protobuf:"bytes,4,opt,name=boot,proto3" json:"boot,omitempty"`
 	BootedS int64  `protobuf:"varint,5,opt,name=booted_s,json=bootedS,proto3" json:"booted_s,omitempty"`
 	// A shutdown or a reboot is scheduled.
-	GoingDown     bool `protobuf:"varint,6,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"`
+	GoingDown bool `protobuf:"varint,6,opt,name=going_down,json=goingDown,proto3" json:"going_down,omitempty"`
+	// No shutdown came before this boot: the host crashed, was reset, or lost its power.
+	UncleanBoot   bool `protobuf:"varint,7,opt,name=unclean_boot,json=uncleanBoot,proto3" json:"unclean_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3024,6 +3026,13 @@ func (x *Software) GetBootedS() int64 {
 func (x *Software) GetGoingDown() bool {
 	if x != nil {
 		return x.GoingDown
+	}
+	return false
+}
+
+func (x *Software) GetUncleanBoot() bool {
+	if x != nil {
+		return x.UncleanBoot
 	}
 	return false
 }
@@ -7058,7 +7067,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01\"\xf4\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01\"\x97\x02\n" +
 	"\bSoftware\x12-\n" +
 	"\x06kernel\x18\x01 \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x06kernel\x12)\n" +
 	"\x04qemu\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x04qemu\x12'\n" +
@@ -7066,7 +7075,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04boot\x18\x04 \x01(\tB\a\xbaH\x04r\x02(@R\x04boot\x12)\n" +
 	"\bbooted_s\x18\x05 \x01(\x03B\x0e\xbaH\v\"\t\x18\x80\xd0\xdb\xc3\xf4\x02(\x00R\abootedS\x12\x1d\n" +
 	"\n" +
-	"going_down\x18\x06 \x01(\bR\tgoingDown\"j\n" +
+	"going_down\x18\x06 \x01(\bR\tgoingDown\x12!\n" +
+	"\funclean_boot\x18\a \x01(\bR\vuncleanBoot\"j\n" +
 	"\tAllowance\x12.\n" +
 	"\n" +
 	"devices_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +

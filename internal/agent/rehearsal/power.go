@@ -10,6 +10,10 @@ import (
 // run directory whenever it powers the host on.
 const powerNote = "powered-on"
 
+// StopNote is the file in its data directory by which an agent tells the next that it was stopped on purpose.
+// A lab writes it to play a host's shutdown.
+const StopNote = "stopped-on-purpose"
+
 // NotePowerOn is for a lab that has just powered on the host with that run directory.
 func NotePowerOn(run string) error {
 	if err := os.MkdirAll(run, 0o755); err != nil {

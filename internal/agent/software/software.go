@@ -39,15 +39,17 @@ const (
 type Boot struct {
 	ID string
 	At time.Time
+
+	Unclean bool // no shutdown came before it
 }
 
 // ThisBoot is the machine's present boot.
-func ThisBoot() Boot { return Boot{uptime.Boot(), time.Now().Add(-uptime.Now())} }
+func ThisBoot() Boot { return Boot{ID: uptime.Boot(), At: time.Now().Add(-uptime.Now())} }
 
 // Describe says what the host runs, apart from its QEMU.
 func Describe(boot Boot) *agentv1.Software {
 	_, err := os.Stat(shutdownNotice)
-	return &agentv1.Software{Kernel: kernel(), Cpu: cpu(), Boot: boot.ID, BootedS: max(boot.At.Unix(), 0), GoingDown: err == nil}
+	return &agentv1.Software{Kernel: kernel(), Cpu: cpu(), Boot: boot.ID, BootedS: max(boot.At.Unix(), 0), GoingDown: err == nil, UncleanBoot: boot.Unclean}
 }
 
 var kernel = sync.OnceValue(func() string {

@@ -49,6 +49,7 @@ func showHost(h *inventory.Host) rollout.Host {
 	shown := rollout.Host{
 		Host: h.Host, Used: h.Used, VMs: h.VMs, Asked: report.Asked, Silent: report.Silent(), KnownEmpty: h.KnownEmpty,
 		Kernel: runs.GetKernel(), Booted: time.Unix(runs.GetBootedS(), 0), Boot: hash(runs.GetBoot()), Software: hash(runs.GetKernel() + runs.GetQemu()),
+		UncleanBoot: runs.GetUncleanBoot(),
 	}
 	for _, c := range report.Copies {
 		if c.Memory == 0 && shown.VMs > 0 { // an external VM, which never moves

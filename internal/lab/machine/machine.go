@@ -69,6 +69,9 @@ type Node interface {
 	// SetPower turns the node on or off, as an operator does.
 	SetPower(on bool) error
 
+	// NoteShutdown has the node's next agent take the coming loss of power for a shutdown.
+	NoteShutdown() error
+
 	State() (State, error)
 
 	// LogTail is the end of the daemon's log, to follow an error.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // A node is a Node of this machine.
@@ -52,6 +54,15 @@ func (n *node) SetPower(on bool) error {
 	defer n.mu.Unlock()
 	n.on = on
 	return n.reconcile()
+}
+
+func (n *node) NoteShutdown() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.powerIsCut() {
+		return nil
+	}
+	return durable.WriteFile(filepath.Join(n.disk(), rehearsal.StopNote), nil)
 }
 
 func (n *node) State() (State, error) {

@@ -228,6 +228,10 @@ func (f *follower) StopDaemon(q Request, _ *Nothing) error {
 }
 func (f *follower) SaveDisk(q Request, _ *Nothing) error { return f.onNode(q, machine.Node.SaveDisk) }
 
+func (f *follower) NoteShutdown(q Request, _ *Nothing) error {
+	return f.onNode(q, machine.Node.NoteShutdown)
+}
+
 func (f *follower) SetPower(q Request, _ *Nothing) error {
 	return f.onNode(q, func(n machine.Node) error { return n.SetPower(q.On) })
 }

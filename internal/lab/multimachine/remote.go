@@ -178,6 +178,7 @@ func (n remoteNode) call(method string, q Request, reply any) error {
 	return n.peer.Call(method, q, reply)
 }
 
+func (n remoteNode) NoteShutdown() error        { return n.call("NoteShutdown", Request{}, nil) }
 func (n remoteNode) SetPower(on bool) error     { return n.call("SetPower", Request{On: on}, nil) }
 func (n remoteNode) StopDaemon() error          { return n.call("StopDaemon", Request{}, nil) }
 func (n remoteNode) SaveDisk() error            { return n.call("SaveDisk", Request{}, nil) }

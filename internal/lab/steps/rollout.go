@@ -22,7 +22,7 @@ import (
 func (p Player) rollout(ctx context.Context, played *record.Step, step scenario.Step) error {
 	submitted, err := p.Bed.API.SubmitRollout(ctx, &ferryv1.SubmitRolloutRequest{Order: &ferryv1.RolloutOrder{
 		Id: client.NewJobID(), Racks: step.Places(), AtOnce: int32(step.AtOnce), Deadline: durationpb.New(step.Deadline),
-		Command: "ferry lab power cycle $FERRY_RACK --for " + step.Reboot.String(),
+		Command: "ferry lab power cycle $FERRY_RACK --for " + step.Reboot.String(), HardReset: true,
 	}})
 	if err != nil {
 		return err

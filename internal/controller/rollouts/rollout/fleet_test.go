@@ -6,7 +6,6 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // These tests show that a rollout goes by the fleet, and not only by its own record.
@@ -180,13 +179,27 @@ func TestOneCrashDoesNotMakeARolloutWaitForReboots(t *testing.T) {
 	w.start(&order{NoReboot: true}).reach(ferryv1.RolloutDone)
 }
 
+// Bug 689.
 func TestACrashDuringTheCommandDoesNotPassForItsReboot(t *testing.T) {
-	bug := knownbug.Expect(t, 689, "is open at its reboot")
-	defer bug.End()
-	w := newWorld(t, 2, 2)
-	w.command = w.reboot // the crash; the reboot that the command has asked for comes in five minutes
-	w.start(&order{Racks: []string{"r0"}}).reachRack("r0", ferryv1.RackReturning)
-	if w.pass(5 * time.Minute); len(w.closed()) == 0 {
-		bug.Error("r0 is open at its reboot")
+	for name, end := range map[string]func(*world){
+		"the reboot comes":       func(w *world) { w.reboot("r0") },
+		"an operator reopens it": func(w *world) { w.undrain("r0") },
+		"no reboot comes":        func(w *world) { w.pass(ferryv1.DefaultReturnWithin - 5*time.Minute) },
+	} {
+		w := newWorld(t, 2, 2)
+		w.command = w.cutPower // the crash; the command has only asked for a reboot
+		w.start(&order{Racks: []string{"r0"}}).reachRack("r0", ferryv1.RackReturning)
+		w.pass(5 * time.Minute)
+		w.expect("the closed racks before "+name, w.closed(), "[r0]")
+		end(w)
+		w.pass(time.Minute)
+		w.expect("the stage and the closed racks once "+name, fmt.Sprint(w.Stage, w.closed()), "done[]")
 	}
+}
+
+func TestACommandThatSaysItResetsItsHostsIsNotHeldUp(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.command = w.cutPower
+	w.start(&order{HardReset: true}).pass(5 * time.Minute)
+	w.expect("the stage", w.Stage, ferryv1.RolloutDone)
 }

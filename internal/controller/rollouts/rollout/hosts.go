@@ -34,6 +34,16 @@ func (s *State) hasRebooted(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHo
 	return differs(before.Boot, h.Boot) || before.Boot == 0 && h.Booted.After(cmp.Or(rack.Began, s.Started).AsTime())
 }
 
+// hasCrashed reports whether a host's latest boot need not be the one that its command has asked for, which
+// may then be still to come. An operator who reopens the rack answers for that.
+func (s *State) hasCrashed(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost) bool {
+	if !s.view.host(before.Name).UncleanBoot || !s.hasRebooted(rack, before) {
+		return false
+	}
+	held, _ := s.holdOn(rack)
+	return held && rack.Claim != "" && s.Order.ExpectsReboots() && !s.Order.HardReset
+}
+
 // expected returns those of a rack's hosts that are not left out, and are still in the fleet.
 func (s *State) expected(rack *ferryv1.RolloutRack) []*ferryv1.RolloutHost {
 	return slices.DeleteFunc(slices.Clone(rack.Hosts), func(h *ferryv1.RolloutHost) bool { return h.LeftOut != "" || s.view.host(h.Name) == nil })
@@ -69,12 +79,18 @@ func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
 	s.Reboots = s.Reboots || 2*rebooted > len(hosts) && !mayHaveCrashed
 
 	away := slices.DeleteFunc(hosts, func(h *ferryv1.RolloutHost) bool { return s.whyNotBack(rack, h) == "" })
+	allowed := s.Order.ReturnWithin.AsDuration() + s.settleTime()
+	rack.Reason = ""
+	if i := slices.IndexFunc(away, func(h *ferryv1.RolloutHost) bool { return s.hasCrashed(rack, h) }); i >= 0 {
+		allowed += deadAfter // its paths are tried only once the wait is over
+		rack.Reason = clip(fmt.Sprintf("%s has booted with no shutdown, so its reboot may be yet to come; if not, ferry undrain %s (a command that cuts the power needs --hard-reset)", away[i].Name, rack.Name))
+	}
 	switch waited := s.timeIn(rack); {
 	case len(away) == 0:
 		s.finish(rack)
 	case s.Stage == ferryv1.RolloutCancelling && waited > deadAfter:
 		s.fail(rack, "the rollout was cancelled before its hosts were back")
-	case waited > s.Order.ReturnWithin.AsDuration()+s.settleTime():
+	case waited > allowed:
 		for _, h := range away {
 			h.LeftOut = clip(fmt.Sprintf("was not back within %v: it %s", s.Order.ReturnWithin.AsDuration(), s.whyNotBack(rack, h)))
 		}
@@ -131,6 +147,8 @@ func (s *State) whyNotUp(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost)
 		return "does not answer"
 	case h.Trouble != "":
 		return h.Trouble
+	case s.hasCrashed(rack, before) && h.Asked.Sub(rack.Since.AsTime()) < s.Order.ReturnWithin.AsDuration():
+		return "has crashed, and may be about to reboot"
 	case s.hasRebooted(rack, before):
 		return ""
 	case s.Reboots && h.Boot == 0:

@@ -39,6 +39,8 @@ func CheckOrder(o *ferryv1.RolloutOrder) error {
 		return fmt.Errorf("--deadline and --return-within must be longer than zero, and at most %v", longestDeadline)
 	case o.Reboots && o.NoReboot:
 		return errors.New("give --reboots or --no-reboot, but not both")
+	case o.HardReset && (o.NoReboot || o.Command == ""):
+		return errors.New("--hard-reset is only for a command that reboots: give --run, and not --no-reboot")
 	case len(o.Command) > maxCommandBytes:
 		return fmt.Errorf("the command has more than %d bytes; put it in a script", maxCommandBytes)
 	}

@@ -42,6 +42,7 @@ type Host struct {
 	Kernel         string    // empty if its agent is too old to say what it runs
 	Booted         time.Time // by its own clock
 	Boot, Software uint32    // see ferryv1.RolloutHost
+	UncleanBoot    bool      // no shutdown came before its boot
 }
 
 // A Guest is a running VM that has a QEMU.

@@ -64,11 +64,14 @@ func (w *world) after(d time.Duration, do func()) {
 	w.later[w.now.Add(d)] = append(w.later[w.now.Add(d)], do)
 }
 
-func (w *world) reboot(place string) string {
+func (w *world) reboot(place string) string   { return w.boot(place, false) }
+func (w *world) cutPower(place string) string { return w.boot(place, true) }
+
+func (w *world) boot(place string, unclean bool) string {
 	w.each(place, func(h *Host) {
 		if !h.Silent {
 			h.Silent = true
-			w.after(10*time.Second, func() { h.Silent, h.Boot = false, h.Boot+1 })
+			w.after(10*time.Second, func() { h.Silent, h.Boot, h.UncleanBoot = false, h.Boot+1, unclean })
 		}
 	})
 	return ferryv1.CommandSucceeded

@@ -1,0 +1,23 @@
+package agent
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// Bug 689.
+func TestOnlyABootsFirstAgentJudgesWhetherTheHostHasCrashed(t *testing.T) {
+	for _, shutDown := range []bool{false, true} {
+		run := t.TempDir()
+		must.Do(t, os.WriteFile(filepath.Join(run, "unclean-boot"), []byte("an-earlier-boot false\n"), 0o600))
+		for i, afterStop := range []bool{shutDown, true, false} {
+			if boot := findBoot(run, afterStop, slog.Default()); boot.Unclean == shutDown {
+				t.Errorf("shut down: %v; agent %d finds %+v", shutDown, i, boot)
+			}
+		}
+	}
+}
