@@ -526,7 +526,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 686: a rollout without a command calls a rack of the control plane safe while another is off](bug-686-a-second-rack-of-the-control-plane.md) | Fixed. |
 | [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
-| [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open. |
+| [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Fixed. |
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 | [Bug 564: a guest that powers off beside a full disk is `lost`](bug-564-a-shutdown-on-a-full-disk.md) | Fixed. |
 | [Bug 690: a staged copy or a spare gets a running VM killed](bug-690-a-staged-copy-gets-a-vm-killed.md) | Fixed. |
