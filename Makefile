@@ -17,12 +17,13 @@ package:
 TOOL = go tool -modfile=tools/go.mod
 UNITS = ./api/... ./cmd/... ./internal/...
 
-# Three files divide the tests into sets. Each list is used once to select tests and once
+# Four files divide the tests into sets. Each list is used once to select tests and once
 # to leave the same tests out, so no test can fall between two sets.
 patterns = $(shell grep '^Test' $(1) | paste -sd '|')
 CORE_LABS = $(call patterns,test/core.txt)
 LONG_LABS = $(call patterns,test/long.txt)
 ROOT_TESTS = $(call patterns,test/needs-root.txt)
+TIMED_TESTS = $(call patterns,test/timed.txt)
 packages = $(shell grep '^\./' $(1))
 units-but = $(filter-out $(call packages,$(1)),$(subst $(shell go list -m),.,$(shell go list $(UNITS))))
 
@@ -68,20 +69,21 @@ simulation:
 # installs the Debian packages that the tests need.
 test:
 	.ci/install
-	go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
+	go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) -skip '$(TIMED_TESTS)' $(UNITS)
+	go test -count=1 -p 1 -run '$(TIMED_TESTS)' $(call packages,test/timed.txt)
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
 # test-all is everything.
 test-all: test-ci test-long test-debian13 test-simulation test-hosts
 
-# test-ci is the gate, which .ci/run runs. Work that only needs a processor takes the time that
-# `make test` leaves idle, and gives way to it.
-test-ci:
-	nice -n 19 sh -c "$(MAKE) lint generated-is-current simulation && go test -race -run '^$$' $(UNITS) >/dev/null" & \
-	$(MAKE) test; tested=$$?; wait $$! && exit $$tested
+# test-ci is the gate, which .ci/run runs. It compiles first, since compilers stall a virtual machine.
+test-ci: lint generated-is-current simulation
+	go test -run '^$$' $(UNITS) >/dev/null
+	go test -race -run '^$$' $(UNITS) >/dev/null
+	$(MAKE) test
 	@echo "go test -race (the packages that are not in test/long.txt)"
-	@go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(call units-but,test/long.txt)
+	@go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) -skip '$(TIMED_TESTS)' $(call units-but,test/long.txt)
 	@echo "go test (the lab tests that are in neither test/core.txt nor test/long.txt)"
 	@$(LABS) -skip '$(CORE_LABS)|$(LONG_LABS)' ./test
 
@@ -89,6 +91,7 @@ test-ci:
 test-long:
 	.ci/install
 	go test -race -timeout 30m -p 1 $(call packages,test/long.txt)
+	go test -race -p 1 -run '$(TIMED_TESTS)' $(call packages,test/timed.txt)
 	@echo "go test (the lab tests in test/long.txt)"
 	@$(LABS) -run '$(LONG_LABS)' ./test
 	@echo "go test (the audit, and the other packages under test)"

@@ -19,6 +19,7 @@ func TestTheListsOfTestsNameTestsThatExist(t *testing.T) {
 		"test/core.txt":       {"test"},
 		"test/long.txt":       {"test"},
 		"test/needs-root.txt": {"api", "cmd", "internal"},
+		"test/timed.txt":      {"internal"},
 	} {
 		names := testNames(t, repo, dirs)
 		for line := range strings.Lines(string(must.Get(fs.ReadFile(repo, list)))) {
