@@ -494,6 +494,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
 | [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |
+| [Bug 504: a stopped domain's overlay lands on another base](bug-504-an-overlay-on-another-base.md) | Fixed. |
+| [Bug 505: a stopped domain arrives on somebody else's block device](bug-505-somebody-elses-block-device.md) | Fixed. |
+| [Bug 506: another domain's disk becomes a clone's base](bug-506-a-writable-disk-as-a-base.md) | Fixed. |
 | [Bug 524: the API drops unknown fields](bug-524-the-api-drops-unknown-fields.md) | Fixed. |
 | [Bug 534: a viewer can keep a rollout's claim alive](bug-534-a-viewer-renews-a-claim.md) | Fixed. |
 | [Bug 535: a drain moves VMs onto a host whose tunnel is dead](bug-535-a-dead-tunnel.md) | Fixed. |
@@ -544,6 +547,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
 | [Bug 765: a copy that reuses a spare loses its guard with its agent](bug-765-a-reused-spare-loses-its-guard.md) | Fixed. |
 | [Bug 766: a guest that was to restart stays down if libvirtd crashes](bug-766-libvirtd-crashes-as-it-kills-qemu.md) | Fixed. |
+| [Bug 770: the gate times routes under the race detector, beside other tests](bug-770-routes-timed-under-the-race-detector.md) | Fixed. |
 
 ## Writing an entry
 
