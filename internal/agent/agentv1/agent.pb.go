@@ -1360,8 +1360,11 @@ type AcceptDisksRequest struct {
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// `label` and `set` are from the source's OfferDisksResponse.
-	Label         *DiskLabel `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
-	Set           []byte     `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`
+	Label *DiskLabel `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	Set   []byte     `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`
+	// Those of the layers of a guest's disk, from the source's InspectDiskResponse. They identify the
+	// shared backing files, which a set from the last release leaves out.
+	Fingerprints  []string `protobuf:"bytes,5,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,6 +1423,13 @@ func (x *AcceptDisksRequest) GetLabel() *DiskLabel {
 func (x *AcceptDisksRequest) GetSet() []byte {
 	if x != nil {
 		return x.Set
+	}
+	return nil
+}
+
+func (x *AcceptDisksRequest) GetFingerprints() []string {
+	if x != nil {
+		return x.Fingerprints
 	}
 	return nil
 }
@@ -6925,12 +6935,13 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x12OfferDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x1b\n" +
 	"\x03set\x18\x02 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x10R\x03set\x12$\n" +
-	"\x04size\x18\x03 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04size\"{\n" +
+	"\x04size\x18\x03 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04size\"\x9f\x01\n" +
 	"\x12AcceptDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12/\n" +
 	"\x05label\x18\x03 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x10\n" +
-	"\x03set\x18\x04 \x01(\fR\x03set\"\x15\n" +
+	"\x03set\x18\x04 \x01(\fR\x03set\x12\"\n" +
+	"\ffingerprints\x18\x05 \x03(\tR\ffingerprints\"\x15\n" +
 	"\x13AcceptDisksResponse\"Z\n" +
 	"\x10SendDisksRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
