@@ -96,3 +96,36 @@ func TestAHostThatIsRestoredWithTheStoreBootsNoOldDisk(t *testing.T) {
 	l.ferry("vm", "start", "db-0", "--fenced")
 	l.awaitLabel("r0h0", "live")
 }
+
+func TestLibvirtStartsNoDomainFromTheOldDiskOfARestoredHost(t *testing.T) {
+	l := newLab(t, fleetWithLocalDisk("libvirt")).up()
+	restored := []string{"store0", "store1", "store2", "controller0", "controller1", "reflector0", "reflector1", "r0h0"}
+	l.shutOffDomain("r0h0")
+	l.restoreDrives("disk.image", "backup", restored...)
+	l.eventually("libvirt has started the domain from its true disk", func() bool {
+		_, _ = l.virshOn("r0h0", "start", "db-0") // which fails until the leader has confirmed the domain
+		return strings.Contains(l.try("vm", "list").stdout, " running ")
+	})
+	l.shutOffDomain("r0h0")
+	l.eventually("the disk has moved", func() bool {
+		return l.try("drain", "r0").code == 0 && l.vm("db-0").Host == "r1h0"
+	})
+
+	l.ferry("lab", "power", "off", "r1h0")
+	l.restoreDrives("backup", "disk.image", restored...)
+	l.eventually("the leader has declined to confirm the domain", func() bool {
+		declined := l.countInLogs("controller*", "ferry recover db-0 --lose-writes r1h0") > 0
+		_, _ = l.virshOn("r0h0", "start", "db-0")
+		state, _ := l.virshOn("r0h0", "domstate", "db-0")
+		if strings.Contains(state, "running") {
+			t.Fatal("libvirt has started the domain from its old disk")
+		}
+		return declined && strings.Contains(state, "shut off")
+	})
+	l.eventuallyRuns("host", "down", "r1h0")
+	l.ferry("recover", "--lose-writes", "r1h0")
+	l.eventually("the start that was held back has been made", func() bool {
+		state, _ := l.virshOn("r0h0", "domstate", "db-0")
+		return strings.Contains(state, "running")
+	})
+}

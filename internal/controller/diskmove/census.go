@@ -205,6 +205,18 @@ func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) err
 	return m.Outrank(ctx, vm, host) // so that if a host that was given up comes back, its copy is the older
 }
 
+// CheckMayConfirm is CheckIsNewest for a domain that its host holds back. No command waits for the
+// answer, so each new refusal is logged.
+func (m *Mover) CheckMayConfirm(ctx context.Context, vm fleet.VM) error {
+	err := m.CheckIsNewest(ctx, vm, vm.Host)
+	if err == nil {
+		m.heldBack.Delete(vm.Name)
+	} else if last, _ := m.heldBack.Swap(vm.Name, err.Error()); last != err.Error() {
+		slog.Warn("libvirt may not start a domain whose local disks could be old", "vm", vm.Name, "host", vm.Host, "reason", err)
+	}
+	return err
+}
+
 // Outrank raises the epoch of a host's copy of the VM's disks above any other's. A first epoch is a
 // permit's serial, which counts microseconds.
 func (m *Mover) Outrank(ctx context.Context, vm fleet.VM, host string) error {

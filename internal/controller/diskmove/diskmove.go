@@ -45,6 +45,8 @@ type Mover struct {
 	census census
 	busy   sync.Map // by VM: the *work on its disks
 	drives sync.Map // by host: a channel that is full while the host copies a disk
+
+	heldBack sync.Map // by domain: the last refusal of CheckMayConfirm
 }
 
 // work is the one thing that this controller is doing to a VM's disks.

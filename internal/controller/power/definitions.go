@@ -89,6 +89,9 @@ func (d *Driver) confirmDomain(ctx context.Context, host string, held *agentv1.U
 		return nil
 	default:
 		err = cmp.Or(d.proof.CheckRunsNowhereElse(ctx, vm, false), d.proof.CheckHostIsLatest(ctx, vm), d.checkLibvirtRunsNoCopy(vm, host))
+		if err == nil {
+			err = d.Disks.CheckMayConfirm(ctx, vm)
+		}
 	}
 	if err == nil {
 		_, err = d.Fleet.AgentOf(host).ConfirmDomain(ctx, connect.NewRequest(&agentv1.ConfirmDomainRequest{Vm: held.Name, Term: term}))
