@@ -44,7 +44,7 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 		return stream.DialVia(ctx, dial, id, to, hello)
 	}
-	m.writers = &diskWriters{records: host.Records, domains: host.Domains}
+	m.writers = &diskWriters{records: host.Records, domains: host.Domains, dirs: files.dirs, kept: m.vms.KeptVMs}
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
 		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,

@@ -3,12 +3,12 @@ package agent
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -19,22 +19,25 @@ import (
 const writersLifetime = time.Second
 
 // diskWriters keeps a VM from arriving on a base image that is another VM's own disk here: the two files may be
-// equal today, and the other VM's next write would change both disks. It also keeps a VM from leaving with such a disk.
+// equal today, and the other VM's next write would change both disks. It also keeps a VM from leaving with
+// another VM's disk or base image.
 type diskWriters struct {
 	records localvm.Records
 	domains domain.Config
+	dirs    guestfile.Dirs
+	kept    func() []fleet.VM
 
 	mu       sync.Mutex
-	listed   []libvirt.Writer
+	listed   []libvirt.Use
 	listedAt time.Time
 }
 
 // check fails if another VM of this host writes one of a set's read-only files, or would once it boots.
 func (w *diskWriters) check(ctx context.Context, set localdisk.Set, maxAge time.Duration) error {
-	return w.checkPaths(ctx, set, set.ReadOnlyHere(), maxAge, "so no other VM may depend on it; give that disk another name")
+	return w.checkPaths(ctx, set, set.ReadOnlyHere(), maxAge, w.findWriter, "%s is a disk that %s writes on this host, so no other VM may depend on it; give that disk another name")
 }
 
-// checkOwn fails if a stopped VM would take another VM's disk away, as one may that a restore has brought back.
+// checkOwn fails if a stopped VM would take away a linked clone's base, or another VM's disk, as one may that a restore has brought back.
 func (w *diskWriters) checkOwn(ctx context.Context, set localdisk.Set, maxAge time.Duration) error {
 	var paths []string
 	for _, f := range set.Files {
@@ -42,37 +45,51 @@ func (w *diskWriters) checkOwn(ctx context.Context, set localdisk.Set, maxAge ti
 			paths = append(paths, f.Path)
 		}
 	}
-	return w.checkPaths(ctx, set, paths, maxAge, "so no other VM may take it away; delete the VM that should not have it")
+	if err := w.checkPaths(ctx, set, paths, maxAge, w.findWriter, "%s is a disk that %s writes on this host, so no other VM may take it away; delete the VM that should not have it"); err != nil {
+		return err
+	}
+	return w.checkPaths(ctx, set, paths, writersLifetime, w.findReader, "%s is an image that %s reads on this host, as a linked clone does, so it has to stay here")
 }
 
-func (w *diskWriters) checkPaths(ctx context.Context, set localdisk.Set, paths []string, maxAge time.Duration, advice string) error {
+// A finder names a VM that uses a file, or nobody. It passes over the set's own VM.
+type finder func(ctx context.Context, path string, own localdisk.Set, domains []libvirt.Use) (string, error)
+
+// checkPaths words its refusal by a format that takes the path and the VM.
+func (w *diskWriters) checkPaths(ctx context.Context, set localdisk.Set, paths []string, maxAge time.Duration, find finder, refusal string) error {
 	oldest := time.Now().Add(-maxAge)
 	for _, path := range paths {
-		var writer string
-		err := disk.AwaitStorage("of another VM", func() (err error) {
-			writer, err = w.find(ctx, path, set, oldest)
-			return err
-		})
+		var user string
+		domains, err := w.domainsSince(ctx, oldest)
+		if err == nil {
+			err = disk.AwaitStorage("of another VM", func() (err error) {
+				user, err = find(ctx, path, set, domains)
+				return err
+			})
+		}
 		switch {
 		case err != nil:
-			return fmt.Errorf("cannot tell whether another VM writes %s: %w", path, err)
-		case writer != "" && maxAge > 0:
-			return w.checkPaths(ctx, set, paths, 0, advice) // no old listing refuses a VM
-		case writer != "":
-			return fmt.Errorf("%s is a disk that %s writes on this host, %s", path, writer, advice)
+			return fmt.Errorf("cannot tell whether another VM uses %s: %w", path, err)
+		case user != "" && maxAge > 0:
+			return w.checkPaths(ctx, set, paths, 0, find, refusal) // no old listing refuses a VM
+		case user != "":
+			return fmt.Errorf(refusal, path, user)
 		}
 	}
 	return nil
 }
 
-// find names a writer of a file, or nobody. It passes over the set's own VM.
-func (w *diskWriters) find(ctx context.Context, path string, own localdisk.Set, oldest time.Time) (string, error) {
-	domains, err := w.domainsSince(ctx, oldest)
-	if err != nil {
-		return "", err
+func findDomain(domains []libvirt.Use, path string, own localdisk.Set, readOnly bool) string {
+	for _, d := range domains {
+		if d.UUID != own.ID && d.ReadOnly == readOnly && guestfile.IsSame(d.Path, path) {
+			return d.Name
+		}
 	}
-	if i := slices.IndexFunc(domains, func(d libvirt.Writer) bool { return d.UUID != own.ID && guestfile.IsSame(d.Path, path) }); i >= 0 {
-		return domains[i].Name, nil
+	return ""
+}
+
+func (w *diskWriters) findWriter(ctx context.Context, path string, own localdisk.Set, domains []libvirt.Use) (string, error) {
+	if domain := findDomain(domains, path, own, false); domain != "" {
+		return domain, nil
 	}
 	if guest := disk.GuestOf(path); guest != "" && guest != own.VM {
 		if record, err := w.records.Read(ctx, guest); err != nil || guestfile.IsSame(record.VM.Guest.Disk, path) {
@@ -82,12 +99,29 @@ func (w *diskWriters) find(ctx context.Context, path string, own localdisk.Set, 
 	return "", nil
 }
 
-func (w *diskWriters) domainsSince(ctx context.Context, oldest time.Time) ([]libvirt.Writer, error) {
+func (w *diskWriters) findReader(_ context.Context, path string, own localdisk.Set, domains []libvirt.Use) (string, error) {
+	if domain := findDomain(domains, path, own, true); domain != "" {
+		return domain, nil
+	}
+	shares, err := disk.ListShares()
+	for _, vm := range w.kept() {
+		if vm.Name != own.VM && disk.IsQcow2(vm.Guest.Disk) && shares.IsBackedBy(w.dirs, vm.Guest.Disk, path) {
+			return vm.Name, nil
+		}
+	}
+	return "", err
+}
+
+// domainsSince gives up on a listing that stalls, which then holds up no later one.
+func (w *diskWriters) domainsSince(ctx context.Context, oldest time.Time) ([]libvirt.Use, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if began := time.Now(); w.listedAt.Before(oldest) {
-		all, err := w.domains.Writers(ctx)
-		if err != nil {
+		var all []libvirt.Use
+		if err := disk.AwaitStorage("of another domain", func() (err error) {
+			all, err = w.domains.Uses(ctx)
+			return err
+		}); err != nil {
 			return nil, err
 		}
 		w.listed, w.listedAt = all, began

@@ -129,6 +129,16 @@ func (h *Host) StopsAreRecordedUnder(incarnation string) bool {
 	return h.stopped.checkedUnder == incarnation
 }
 
+// KeptVMs lists the VMs that run or are shut down here, by the records that the host keeps.
+func (h *Host) KeptVMs() (vms []fleet.VM) {
+	h.stopped.mu.Lock()
+	defer h.stopped.mu.Unlock()
+	for _, record := range fleet.InOrder(h.stopped.kept) {
+		vms = append(vms, record.VM)
+	}
+	return vms
+}
+
 // ExpectStopped takes the Digest of each record that has a VM shut down here, by a controller's reading.
 // The host reads those for itself that differ from its own.
 func (h *Host) ExpectStopped(digests map[string]uint64) {

@@ -163,16 +163,16 @@ func (c Config) CheckPrepared(ctx context.Context, a Arrival, find func(path str
 	return c.AdmitShutOff(ctx, a, find)
 }
 
-// Writers is libvirt.Conn.Writers. A host without libvirt has none.
-func (c Config) Writers(ctx context.Context) (writers []libvirt.Writer, err error) {
+// Uses is libvirt.Conn.Uses. A host without libvirt has none.
+func (c Config) Uses(ctx context.Context) (uses []libvirt.Use, err error) {
 	if c.Daemon == "" || c.Daemon.IsAbsent() {
 		return nil, nil
 	}
 	err = c.withDaemon(ctx, fleet.Spec{}, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
-		writers, err = daemon.Writers()
+		uses, err = daemon.Uses()
 		return err
 	})
-	return writers, err
+	return uses, err
 }
 
 func (a Arrival) hookMove() movehook.Move {

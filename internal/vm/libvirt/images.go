@@ -27,20 +27,21 @@ type imageWalk struct {
 	files    []File
 	aliases  map[string]string // as in an Origin
 	failures []error
+	shares   disk.Shares // the files on those of them that have stalled are passed over
 }
 
 // imagesOf lists a definition's disks, their backing files and their data files. After an error it
 // still lists all that it could find.
 func (c *Conn) imagesOf(d *Definition) ([]File, error) {
-	walk, err := c.walkImages(d)
+	walk, err := c.walkImages(d, nil)
 	return walk.files, cmp.Or(err, errors.Join(walk.failures...))
 }
 
-func (c *Conn) walkImages(d *Definition) (w imageWalk, err error) {
+func (c *Conn) walkImages(d *Definition, shares disk.Shares) (w imageWalk, err error) {
 	if w.host, err = c.thisHost(); err != nil {
 		return w, err
 	}
-	w.aliases = map[string]string{}
+	w.aliases, w.shares = map[string]string{}, shares
 	for _, drive := range d.xml.Devices.Disks {
 		if err := w.follow(drive); err != nil {
 			w.failures = append(w.failures, err)
@@ -63,7 +64,7 @@ func (w *imageWalk) follow(drive libvirtxml.DomainDisk) error {
 		case named != nil:
 			name, err = w.host.conn.pathOf(named.Source)
 			isQcow2, named = named.Format != nil && named.Format.Type == "qcow2", named.BackingStore
-		case isQcow2:
+		case isQcow2 && !w.shares.Stalls(name):
 			var format disk.Format
 			name, format, _, err = w.host.backingName(name)
 			isQcow2 = format == disk.Qcow2
@@ -75,6 +76,9 @@ func (w *imageWalk) follow(drive libvirtxml.DomainDisk) error {
 }
 
 func (w *imageWalk) add(file File, isQcow2 bool) error {
+	if w.shares.Stalls(file.Path) {
+		return nil
+	}
 	if dir, base := filepath.Split(file.Path); strings.Contains(dir, "/../") { // which package vet refuses
 		resolved, err := w.host.Resolve(dir)
 		if err != nil {
@@ -125,7 +129,7 @@ func (c *Conn) addImages(o *Origin, persistent string, proved []File) error {
 	if err != nil {
 		return err
 	}
-	walk, err := c.walkImages(definition)
+	walk, err := c.walkImages(definition, nil)
 	if err := cmp.Or(err, errors.Join(slices.DeleteFunc(walk.failures, isMissing)...)); err != nil {
 		return err
 	}

@@ -1,14 +1,15 @@
 package libvirt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file finds the images that a host's other domains use.
@@ -44,36 +45,46 @@ func cannotTell(other string, err error) error {
 	return fmt.Errorf("cannot tell whether the domain %s uses the same images: %w", other, err)
 }
 
-// checkNobodyElseUses keeps a template from being taken from under its linked clones.
-func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
-	writable, _ := divide(files)
-	return c.eachOtherDefinition(domain.UUID, func(other *Definition) error {
-		theirs, err := c.imagesOf(other)
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return cannotTell(other.Name(), err)
-		}
-		for _, ours := range writable {
-			if slices.ContainsFunc(theirs, func(f File) bool { return guestfile.IsSame(f.Path, ours.Path) }) {
-				return fmt.Errorf("the domain %s uses %s too", other.Name(), ours.Path)
-			}
-		}
-		return nil
-	})
+// A Use is an image that a domain has open, or will open once it boots.
+type Use struct {
+	Name, UUID string
+	File
 }
 
-// A Writer is a domain that writes an image, or will once it boots.
-type Writer struct{ Name, UUID, Path string }
-
-// Writers lists all of this host's.
-func (c *Conn) Writers() (writers []Writer, err error) {
-	err = c.eachOtherDefinition(virt.UUID{}, func(d *Definition) error {
-		// A disk is listed before its header is read, so a broken image hides only the files under it.
-		walk, err := c.walkImages(d)
-		written, _ := divide(walk.files)
-		for _, f := range written {
-			writers = append(writers, Writer{d.Name(), d.UUID(), f.Path})
+// usesOfOthers lists those of every domain but one. Unread is for a header that could not be read, which hides the
+// files under it. An image on a share that has stalled is left out, so that it holds up no VM that has no file there.
+func (c *Conn) usesOfOthers(but virt.UUID) (uses []Use, unread, err error) {
+	shares, err := disk.ListShares()
+	if err != nil {
+		return nil, nil, err
+	}
+	err = c.eachOtherDefinition(but, func(d *Definition) error {
+		walk, err := c.walkImages(d, shares)
+		for _, f := range walk.files {
+			uses = append(uses, Use{d.Name(), d.UUID(), f})
+		}
+		if failure := errors.Join(slices.DeleteFunc(walk.failures, isMissing)...); failure != nil {
+			unread = cannotTell(d.Name(), failure)
 		}
 		return err
 	})
-	return writers, err
+	return uses, unread, err
+}
+
+// checkNobodyElseUses keeps a template from being taken from under its linked clones.
+func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
+	writable, _ := divide(files)
+	uses, unread, err := c.usesOfOthers(domain.UUID)
+	for _, ours := range writable {
+		if i := slices.IndexFunc(uses, func(u Use) bool { return guestfile.IsSame(u.Path, ours.Path) }); i >= 0 {
+			return fmt.Errorf("the domain %s uses %s too", uses[i].Name, ours.Path)
+		}
+	}
+	return cmp.Or(err, unread)
+}
+
+// Uses lists all of this host's. A broken image hides only the files under it.
+func (c *Conn) Uses() ([]Use, error) {
+	uses, _, err := c.usesOfOthers(virt.UUID{})
+	return uses, err
 }

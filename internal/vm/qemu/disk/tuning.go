@@ -63,3 +63,6 @@ const (
 	lockTimeout  = 2 * time.Second
 	lockInterval = 20 * time.Millisecond
 )
+
+// shareProbeLimit is how long a share may take to answer before it counts as stalled. It is a guess, well within StallLimit.
+const shareProbeLimit = 2 * time.Second

@@ -1,0 +1,86 @@
+package disk
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+)
+
+// unsharedMounts are the types of mount that never count as stalled shares, however slow they are.
+var unsharedMounts = []string{"ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "zfs", "tmpfs", "devtmpfs", "overlay"}
+
+// maxLinks is how many symbolic links the kernel follows in one path.
+const maxLinks = 40
+
+// Shares tells which paths lead through shared storage that does not answer, by mount point. It asks each share once.
+type Shares map[string]func() (stalled bool)
+
+// ListShares touches none of them.
+func ListShares() (Shares, error) {
+	mounts, err := listMounts()
+	shares := Shares{}
+	for _, m := range mounts {
+		point := strings.ReplaceAll(m.MountPoint, `\040`, " ")
+		if delete(shares, point); !slices.Contains(unsharedMounts, m.FSType) {
+			shares[point] = sync.OnceValue(func() bool { return hasStalled(point) })
+		}
+	}
+	return shares, err
+}
+
+// Stalls reports whether a use of the path would wait for a share. It follows the path only that far.
+func (s Shares) Stalls(path string) bool {
+	at, rest := "/", strings.Split(path, "/")
+	for links := 0; len(s) > 0 && len(rest) > 0 && links <= maxLinks; {
+		next := filepath.Join(at, rest[0])
+		if rest = rest[1:]; s[next] != nil && s[next]() {
+			return true
+		}
+		target, err := os.Readlink(next)
+		if err != nil {
+			at = next
+			continue
+		}
+		if links, rest = links+1, append(strings.Split(target, "/"), rest...); filepath.IsAbs(target) {
+			at = "/"
+		}
+	}
+	return false
+}
+
+// IsBackedBy reports whether a file is among a guest's backing files, as far as those can be read without a stall.
+func (s Shares) IsBackedBy(dirs guestfile.Dirs, image, file string) bool {
+	c := new(chain)
+	defer c.close()
+	for format := formatOf(image); image != "" && len(c.layers) < maxLayers && !s.Stalls(image); {
+		if len(c.layers) > 0 && guestfile.IsSame(image, file) {
+			return true
+		}
+		image, format, _ = c.add(dirs, image, format, unix.O_RDONLY) // no guest boots from a broken chain
+	}
+	return false
+}
+
+// shareProbes has the last question to each share, so that one which has stalled takes only one thread.
+var shareProbes = struct {
+	sync.Mutex
+	last map[string]*errand
+}{last: map[string]*errand{}}
+
+func hasStalled(mountPoint string) bool {
+	shareProbes.Lock()
+	probe := shareProbes.last[mountPoint]
+	if probe == nil || probe.hasEnded() {
+		probe = startErrand(func() error { return unix.Statfs(mountPoint, new(unix.Statfs_t)) }) // which always asks the server
+		shareProbes.last[mountPoint] = probe
+	}
+	shareProbes.Unlock()
+	return !probe.await(shareProbeLimit - time.Since(probe.began))
+}
