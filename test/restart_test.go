@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 const dyingHost = `
@@ -126,4 +128,16 @@ func TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow(t *testing.T) {
 	here.sh("virsh undefine clone")
 	l.expect(0, "drain r0h0 --deadline 35s", "RESTARTED db on r1h0")
 	there.awaitTicks("db")
+}
+
+func TestNoDomainIsShutDownForARestartIfItsDiskIsInMemory(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.sh("mkdir -p %[1]s && mount -t tmpfs none %[1]s", libvirt.ImagesDir)
+	here.adopt(diskXML(l.localImage(here), "raw", "vda", ""), "--max-silence", "1ms", "--if-stuck", "restart")
+	if r := l.try("drain", "r0h0", "--deadline", "35s"); r.code == 0 || !strings.Contains(strings.Join(strings.Fields(r.String()), " "), "only r0h0 has its disks") {
+		t.Error("the drain said:", r)
+	}
+	if l.countInLogs("r0h0*", "has been told to shut down") > 0 {
+		t.Error("the guest has been shut down in vain")
+	}
 }

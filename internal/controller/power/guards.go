@@ -193,6 +193,9 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 // checkDisksCouldFollow fails if either host would refuse the copy of a running domain's local disks once it is shut off.
 func (d *Driver) checkDisksCouldFollow(ctx context.Context, vm fleet.VM, to string) error {
 	err := d.Disks.Reassign(ctx, vm, to, jobs.Terms{DryRun: true})
+	if errors.Is(err, jobs.ErrNoLocalDisks) {
+		return fmt.Errorf("%w: only %s has its disks, and Ferry copies none that is in memory, shareable, or on a file system that it does not know", jobs.ErrMustStay, vm.Host)
+	}
 	isRefusal := errors.Is(err, jobs.ErrMustStay) || errors.Is(err, jobs.ErrUnfitHost)
 	if !isRefusal || strings.HasSuffix(err.Error(), "the domain has been started") { // an older agent can say no more
 		return nil
