@@ -41,7 +41,7 @@ type WriteLog struct {
 	files  []*loggedFile
 
 	focused bool
-	shared  []string // the other images that QEMU writes, as it last listed them
+	others  []string // the other files and devices that QEMU has open, as it last listed them
 
 	socket  string // as QEMU sees it
 	root    string // of QEMU's mount namespace
@@ -62,7 +62,6 @@ type blockNode struct {
 	Name  string `json:"node-name"`
 	Drv   string
 	File  string
-	RO    bool
 	Image struct {
 		Size   int64 `json:"virtual-size"`
 		Format struct {
@@ -99,14 +98,14 @@ func (l *WriteLog) nodes() (map[string]blockNode, error) {
 	var all []blockNode
 	err := l.ask(`{"execute": "query-named-block-nodes", "arguments": {"flat": true}}`, &all)
 	byName := map[string]blockNode{}
-	var shared []string
+	var others []string
 	for _, node := range all {
 		byName[node.Name] = node
-		if path := filepath.Join("/", node.File); node.Drv == "file" && !node.RO && !slices.Contains(l.paths, path) {
-			shared = append(shared, path)
+		if path := filepath.Join("/", node.File); (node.Drv == "file" || node.Drv == "host_device") && !slices.Contains(l.paths, path) {
+			others = append(others, path)
 		}
 	}
-	l.shared = shared
+	l.others = others
 	return byName, err
 }
 
@@ -114,10 +113,10 @@ func (l *WriteLog) nodes() (map[string]blockNode, error) {
 // before a Take outside the pause: its commands wait for every disk, and hold the guest back meanwhile.
 // The function may overlap the log's methods, and cannot be interrupted.
 func (l *WriteLog) Probe() func() {
-	paths := l.shared
+	paths := l.others
 	return func() {
 		for _, path := range paths {
-			_ = unix.Statfs(path, new(unix.Statfs_t)) // which always asks the server; any answer will do
+			disk.Probe(path)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -306,5 +307,27 @@ func TestTheLogEndsAtAnInternalSnapshotOfQEMU(t *testing.T) {
 	q.do("blockdev-snapshot-internal-sync", object{"device": topNode, "name": "now"})
 	if _, err := q.Take(); err == nil || !strings.Contains(err.Error(), "snapshots") {
 		t.Fatalf("the log goes on, or blames something else: %v", err)
+	}
+}
+
+func TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU(t *testing.T) {
+	q := startBareQEMU(t)
+	q.shell("truncate -s 1M base volume")
+	device := strings.TrimSpace(string(must.Get(exec.Command("losetup", "--find", "--show", q.dir+"/volume").Output())))
+	t.Cleanup(func() { _ = exec.Command("losetup", "--detach", device).Run() }) // which takes effect once QEMU has ended
+	q.do("blockdev-add", object{"driver": "file", "node-name": "base", "filename": q.dir + "/base", "read-only": true})
+	q.do("blockdev-add", object{"driver": "host_device", "node-name": "volume", "filename": device})
+	must.Get(q.nodes())
+	if !slices.Contains(q.others, q.dir+"/base") {
+		t.Errorf("the base image is not among %q", q.others)
+	}
+
+	must.Get(os.ReadFile(device)) // into the page cache
+	reads := func() string {
+		return strings.Fields(string(must.Get(os.ReadFile("/sys/block/" + filepath.Base(device) + "/stat"))))[0]
+	}
+	before := reads()
+	if q.Probe()(); reads() == before {
+		t.Error("the probe has not reached the device")
 	}
 }

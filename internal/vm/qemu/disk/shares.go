@@ -78,9 +78,21 @@ func hasStalled(mountPoint string) bool {
 	shareProbes.Lock()
 	probe := shareProbes.last[mountPoint]
 	if probe == nil || probe.hasEnded() {
-		probe = startErrand(func() error { return unix.Statfs(mountPoint, new(unix.Statfs_t)) }) // which always asks the server
+		probe = startErrand(func() error { Probe(mountPoint); return nil })
 		shareProbes.last[mountPoint] = probe
 	}
 	shareProbes.Unlock()
 	return !probe.await(shareProbeLimit - time.Since(probe.began))
+}
+
+// Probe returns once the storage of a file or a block device has answered, if only with an error. No cache can answer for it.
+func Probe(path string) {
+	_ = unix.Statfs(path, new(unix.Statfs_t))
+	if status, err := os.Stat(path); err != nil || status.Mode().Type() != os.ModeDevice {
+		return
+	}
+	if file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0); err == nil {
+		defer file.Close()
+		_, _ = (&image{file: file, alignment: int64(os.Getpagesize())}).readCopy(0, sectorSize)
+	}
 }
