@@ -114,7 +114,7 @@ func (a *api) forDryRun(ctx context.Context, vm fleet.VM, set localdisk.Set) ([]
 
 // tryDisks says why AcceptDisks would refuse a set. It changes nothing.
 func (a *api) tryDisks(ctx context.Context, vm fleet.VM, offered []byte) error {
-	set, _, err := a.expectStopped(ctx, vm, "", offered)
+	set, _, err := a.expectStopped(ctx, vm, &agentv1.AcceptDisksRequest{Set: offered})
 	if err != nil {
 		return err
 	}
@@ -153,7 +153,7 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 	if err != nil {
 		return reply[agentv1.AcceptDisksResponse](nil, err)
 	}
-	set, admit, err := a.expectStopped(ctx, record.VM, req.Msg.Label.Handover().Move, req.Msg.Set)
+	set, admit, err := a.expectStopped(ctx, record.VM, req.Msg)
 	if err == nil {
 		err = a.writers.check(ctx, set, 0)
 	}
@@ -164,9 +164,9 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 }
 
 // expectStopped checks the set that a stopped VM's host offers, and returns the one that this host is to fill.
-func (a *api) expectStopped(ctx context.Context, vm fleet.VM, move string, encoded []byte) (set localdisk.Set, admit localdisk.Admit, err error) {
+func (a *api) expectStopped(ctx context.Context, vm fleet.VM, offer *agentv1.AcceptDisksRequest) (set localdisk.Set, admit localdisk.Admit, err error) {
 	var offered localdisk.Set
-	if err := cmp.Or(json.Unmarshal(encoded, &offered), a.kernel.CheckPorts(vm.NICs())); err != nil {
+	if err := cmp.Or(json.Unmarshal(offer.Set, &offered), a.kernel.CheckPorts(vm.NICs())); err != nil {
 		return set, nil, err
 	}
 	if vm.DisksID() != offered.ID || len(offered.Files) == 0 {
@@ -174,9 +174,9 @@ func (a *api) expectStopped(ctx context.Context, vm fleet.VM, move string, encod
 	}
 	set = localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files, Dirs: offered.Dirs}
 	if vm.Hypervisor == fleet.Libvirt {
-		set.OnLive, admit, err = a.expectDomain(ctx, vm, move, offered)
+		set.OnLive, admit, err = a.expectDomain(ctx, vm, offer.Label.GetMove(), offered)
 	} else {
-		admit, err = a.files().expectGuest(vm, offered)
+		admit, err = a.files().expectGuest(vm, offered, disk.Backing{Fingerprints: offer.Fingerprints})
 	}
 	return set, admit, err
 }

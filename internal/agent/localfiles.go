@@ -108,7 +108,7 @@ func (l localFiles) expectRunning(vm fleet.VM, offered *localdisk.Set) (localdis
 	if here, visible, _ := l.ofGuest(vm.Spec); visible && (len(here.Files) == 0 || here.Beside == offered.Beside) {
 		return nil, nil
 	}
-	return l.expectGuest(vm, *offered)
+	return l.expectGuest(vm, *offered, disk.Backing{Running: true})
 }
 
 // expectRunningDomain leaves the last word to the domain's keeper, which checks every file as it starts QEMU.
@@ -153,17 +153,17 @@ func forLibvirt(files []localdisk.File) (all []libvirt.LocalFile) {
 
 func isWritable(f localdisk.File) bool { return !f.ReadOnly }
 
-func (l localFiles) expectGuest(vm fleet.VM, offered localdisk.Set) (localdisk.Admit, error) {
+func (l localFiles) expectGuest(vm fleet.VM, offered localdisk.Set, backing disk.Backing) (localdisk.Admit, error) {
 	if first := offered.Files[0]; first.Path != filepath.Clean(vm.Guest.Disk) || first.ReadOnly || slices.ContainsFunc(offered.Files[1:], isWritable) {
 		return nil, fmt.Errorf("%s has offered other disks than that of %s", vm.Host, vm.Name)
 	}
-	bases := offered.Bases
-	if bases == nil { // an agent of the last release names only the local ones
+	backing.Bases, backing.OnlyLocal = offered.Bases, offered.Bases == nil
+	if backing.OnlyLocal {
 		for _, f := range offered.Files[1:] {
-			bases = append(bases, disk.Base{Name: f.Path})
+			backing.Bases = append(backing.Bases, disk.Base{Name: f.Path})
 		}
 	}
-	for _, base := range bases {
+	for _, base := range backing.Bases {
 		if err := base.Check(l.dirs); err != nil {
 			return nil, err
 		}
@@ -172,7 +172,7 @@ func (l localFiles) expectGuest(vm fleet.VM, offered localdisk.Set) (localdisk.A
 	diskless.Guest.Disk, diskless.Guest.DiskID = "", ""
 	return func(_ context.Context, find func(string) string) error {
 		copied := find(offered.Files[0].Path)
-		return cmp.Or(disk.Adopt(l.dirs, copied, vm.Guest.DiskID, vm.DiskGeneration, bases), disk.NoteGuest(copied, vm.Name))
+		return cmp.Or(disk.Adopt(l.dirs, copied, vm.Guest.DiskID, vm.DiskGeneration, backing), disk.NoteGuest(copied, vm.Name))
 	}, keeper.Admit(diskless, l.dirs)
 }
 

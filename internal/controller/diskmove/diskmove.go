@@ -235,12 +235,16 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	if err := m.checkPremises(vm, to); err != nil { // it may have waited long for its turn
 		return err
 	}
+	fingerprints, err := m.fingerprintsOf(ctx, vm)
+	if err != nil {
+		return asRefusal(err, jobs.ErrMustStay, vm.Host)
+	}
 	move, began := rand.Text(), time.Now()
 	offer, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.OfferDisks, &agentv1.OfferDisksRequest{Vm: vm.Name, Move: move, To: to})
 	if err != nil {
 		return asRefusal(err, jobs.ErrMustStay, vm.Host)
 	}
-	_, err = call(ctx, m, to, callTimeout, agentv1.AgentServiceClient.AcceptDisks, &agentv1.AcceptDisksRequest{Vm: vm.Name, From: vm.Host, Label: offer.Label, Set: offer.Set})
+	_, err = call(ctx, m, to, callTimeout, agentv1.AgentServiceClient.AcceptDisks, &agentv1.AcceptDisksRequest{Vm: vm.Name, From: vm.Host, Label: offer.Label, Set: offer.Set, Fingerprints: fingerprints})
 	if err != nil {
 		return asRefusal(err, jobs.ErrUnfitHost, to)
 	}
@@ -275,6 +279,18 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	}
 	slog.Info("a stopped VM's local disks have moved", "vm", vm.Name, "from", vm.Host, "to", to, "size", fleet.Bytes(offer.Size), "sent", fleet.Bytes(sent.Sent), "took", time.Since(began))
 	return nil
+}
+
+// fingerprintsOf asks a guest's host for those of its disk's layers. A domain has none.
+func (m *Mover) fingerprintsOf(ctx context.Context, vm fleet.VM) (fingerprints []string, _ error) {
+	if vm.Guest.Disk == "" {
+		return nil, nil
+	}
+	found, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.InspectDisk, &agentv1.InspectDiskRequest{Vm: vm.Name, OnlyRead: true})
+	for _, layer := range found.GetLayers() {
+		fingerprints = append(fingerprints, layer.Fingerprint)
+	}
+	return fingerprints, err
 }
 
 // send stops the copy once checkPremises fails.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,7 @@ func Bases(dirs guestfile.Dirs, path string, id fleet.DiskID) ([]Base, error) {
 		defer c.close()
 		for _, l := range c.layers[1:] {
 			base := Base{Name: l.file.Name()}
-			if l.isDevice() || !isOnLocalDrive(l.fileSystem()) {
+			if l.mayBeShared() {
 				if base.Description, err = l.describe(); err != nil {
 					return err
 				}
@@ -85,19 +86,73 @@ func (i *image) checkIs(source Base) error {
 	}
 	ours, err := i.describe()
 	if err == nil && ours != source.Description {
-		return fmt.Errorf("the backing file %s is another file here than the one that the guest reads; mount the same storage on every host", i.file.Name())
+		return i.notTheSources()
 	}
 	return err
 }
 
-func (c *chain) checkBases(source []Base) error {
-	if len(source) != len(c.layers)-1 {
-		return fmt.Errorf("the disk has %d backing files here, and its source has identified %d; if the source's agent is older, upgrade it", len(c.layers)-1, len(source))
+// Backing is what the source of a move has said of a local disk's backing files.
+type Backing struct {
+	Bases []Base
+
+	// OnlyLocal is true if Bases leaves out the shared files, as an agent of the last release does. Those
+	// of a running guest are then proved by its Identity, and a stopped one's by their Traces' Fingerprints.
+	OnlyLocal, Running bool
+	Fingerprints       []string // of every layer
+}
+
+// checkBases returns the indices of the backing files that only a running guest's Identity can prove.
+func (c *chain) checkBases(source Backing) (unproved []byte, err error) {
+	if !source.OnlyLocal && len(source.Bases) != len(c.layers)-1 {
+		return nil, fmt.Errorf("the disk has %d backing files here, and %d on its source", len(c.layers)-1, len(source.Bases))
 	}
-	for n, base := range source {
-		if err := c.layers[n+1].checkIs(base); err != nil {
-			return err
+	bases := source.Bases
+	for n, l := range c.layers[1:] {
+		switch {
+		case len(bases) > 0 && (!source.OnlyLocal || bases[0].Name == filepath.Clean(l.file.Name())):
+			bases, err = bases[1:], l.checkIs(bases[0])
+		case !l.mayBeShared():
+			err = l.notTheSources()
+		case source.Running:
+			unproved = append(unproved, byte(n))
+		default:
+			err = c.checkFingerprint(n+1, source.Fingerprints)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return unproved, nil
+}
+
+func (c *chain) checkFingerprint(layer int, source []string) error {
+	ours, err := (&chain{layers: c.layers[layer:]}).fingerprint()
+	if err == nil && (len(source) != len(c.layers) || source[layer] != ours) {
+		return c.layers[layer].notTheSources()
+	}
+	return err
+}
+
+// unprovedAttribute carries what checkBases has returned to the copy's keeper.
+const unprovedAttribute = "user.ferry.unproved"
+
+// proveBases compares the backing files that Adopt could not with those that the guest has open.
+func (c *chain) proveBases(source Identity) error {
+	unproved := make([]byte, maxLayers)
+	count, err := unix.Fgetxattr(c.top().fd(), unprovedAttribute, unproved)
+	if err != nil && err != unix.ENODATA {
+		return os.NewSyscallError("fgetxattr", err)
+	}
+	for n, ours := range c.identity.Backing {
+		if slices.Contains(unproved[:max(count, 0)], byte(n)) && (n >= len(source.Backing) || source.Backing[n] != ours) {
+			return c.layers[n+1].notTheSources()
 		}
 	}
 	return nil
+}
+
+func (i *image) mayBeShared() bool { return i.isDevice() || !isOnLocalDrive(i.fileSystem()) }
+
+func (i *image) notTheSources() error {
+	return fmt.Errorf("the backing file %s is another file here than the one that the guest reads; mount the same storage on every host", i.file.Name())
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -67,7 +68,7 @@ func (i *image) describe() (string, error) {
 func (c *chain) prove(source Identity) error {
 	path := c.top().file.Name()
 	if source.Copied && strings.HasPrefix(filepath.Base(path), guestfile.OwnPrefix) {
-		return c.checkAdopted()
+		return cmp.Or(c.checkAdopted(), c.proveBases(source))
 	}
 	found, err := findLockIn(c.lockFile, source.Mark, 1)
 	if err != nil {

@@ -33,18 +33,19 @@ func isOnLocalDrive(fileSystem int64) bool {
 
 // Adopt gives a verified copy of a disk that disk's ID and generation, if it has the source's backing
 // files. The caller must sync the file.
-func Adopt(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32, bases []Base) error {
+func Adopt(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32, source Backing) error {
 	c, err := openChain(dirs, path, "")
 	if err != nil {
 		return err
 	}
 	defer c.close()
 	fingerprint, err := c.fingerprint()
-	if err := cmp.Or(err, c.checkBaseImages(dirs), c.checkBases(bases)); err != nil {
+	unproved, errBases := c.checkBases(source)
+	if err := cmp.Or(err, c.checkBaseImages(dirs), errBases); err != nil {
 		return err
 	}
 	_, mark := id.Parts()
-	for name, value := range map[string]string{movedAttribute: fingerprint + " " + string(id), marksAttribute: mark, generationAttribute: fmt.Sprint(generation)} {
+	for name, value := range map[string]string{movedAttribute: fingerprint + " " + string(id), marksAttribute: mark, generationAttribute: fmt.Sprint(generation), unprovedAttribute: string(unproved)} {
 		if err := unix.Fsetxattr(c.top().fd(), name, []byte(value), 0); err != nil {
 			return fmt.Errorf("mark the disk %s with an extended attribute: %w", path, err)
 		}
