@@ -234,7 +234,10 @@ func TestNoDomainIsEvacuatedByTheDefinitionOfItsEarlierHost(t *testing.T) {
 	})
 	l.expect(0, "move db --to r1h0")
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return !here.succeeds("grep mark-%s /run/.ferry-*", p.Log.Mark) })
-	l.eventually("the source has deleted its log", func() bool { return here.sh("ls %s/.ferry-*.log | wc -l", l.shared) == "1" })
+	l.eventually("only the destination's log and revision are left", func() bool {
+		left := strings.Fields(here.sh("echo %s/.ferry-*", l.shared))
+		return len(left) == 2 && strings.HasSuffix(left[0], ".log") && left[1] == left[0]+".revision"
+	})
 	there.powerOff()
 	here.sh("cp /run/.ferry-* %s", l.shared)
 	must.Do(t, store.PutDocument(t.Context(), ledgerv1.DefinitionPrefix+"db", saved))
