@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,5 +51,21 @@ func TestAGuestsLocalDiskPassesForSharedOnlyWithItsSourcesLabel(t *testing.T) {
 		if admit := must.Get(files.expectRunning(vm, &offered)); (admit == nil) != isShared {
 			t.Errorf("that a disk with the label %+v is copied is %v", label, admit != nil)
 		}
+	}
+}
+
+func TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt(t *testing.T) {
+	files, template := guestWithLocalDisk(t)
+	set, _, err := files.ofGuest(template.Spec)
+	must.Do(t, err)
+	clone := template
+	clone.Name, clone.Guest.Disk = "web", filepath.Join(files.dirs[0], "web.qcow2")
+	must.Get(exec.Command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", "db.raw", clone.Guest.Disk).Output())
+	kept := []fleet.VM{template}
+	writers := &diskWriters{dirs: files.dirs, kept: func() []fleet.VM { return kept }}
+	must.Do(t, writers.checkOwn(t.Context(), set, 0))
+	kept = append(kept, clone)
+	if err := writers.checkOwn(t.Context(), set, 0); err == nil || !strings.Contains(err.Error(), "web reads") {
+		t.Errorf("got %v, want a refusal that names the clone", err)
 	}
 }
