@@ -545,6 +545,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
+| [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed. |
+| [Bug 763: an overlay on a shared base cannot leave an older host](bug-763-a-shared-base-in-an-upgrade.md) | Fixed. |
+| [Bug 764: a template leaves a linked clone of the other kind](bug-764-a-template-leaves-its-clone.md) | Fixed. |
 | [Bug 765: a copy that reuses a spare loses its guard with its agent](bug-765-a-reused-spare-loses-its-guard.md) | Fixed. |
 | [Bug 766: a guest that was to restart stays down if libvirtd crashes](bug-766-libvirtd-crashes-as-it-kills-qemu.md) | Fixed. |
 | [Bug 770: the gate times routes under the race detector, beside other tests](bug-770-routes-timed-under-the-race-detector.md) | Fixed. |

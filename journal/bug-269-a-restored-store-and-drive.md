@@ -21,7 +21,11 @@ needs no census, because its host has claimed the record.
 
 A copy that boots without some host's answer takes a new epoch from the clock, so that it outdates whatever that host comes back with.
 
-**Limits.** Ferry cannot wait for a host that nothing remembers: one that joined after the backup, and is off. And libvirt starts a domain on a restored host without asking Ferry, which then only keeps it off the network.
+**Limits.** Ferry cannot wait for a host that nothing remembers: one that joined after the backup, and is off.
+
+**Domains.** An independent review of the stated limits saw that libvirt could still start a domain from the old disk. After a host boots, the hook holds its domains back until the leader confirms them, and that
+confirmation now waits for the census too. The price is the same: after a power cut of the control plane, such a domain does not start by itself while another host stays off. The leader logs the way on.
+`TestLibvirtStartsNoDomainFromTheOldDiskOfARestoredHost` failed without that. It needs the newer copy's host to be off.
 
 **Tests.** `TestAHostThatIsRestoredWithTheStoreBootsNoOldDisk`. `TestNoRestoreOfTheStoreAndOfDrivesBootsAStaleDisk` takes a drive back to each of its earlier labels in every state of
 three moves and one fault: 206,886 restores. It fails if epochs alone are compared, since a source's offer has the epoch at which its destination becomes live.

@@ -13,7 +13,8 @@ The destination now writes its label again when the source is about to pause, an
 
 Fixed in part. While a domain's local disk is followed, a stall of its shared disk stopped the whole guest. Each round's `transaction` drains every disk, and `query-named-block-nodes` examines every file, both in QEMU's main loop.
 
-A round now waits until the storage of the domain's other writable images has answered a `statfs`. A stall that begins during a round's few commands still stops the guest, and so does one of a block device or a network disk.
+A round now waits until the storage of the domain's other images has answered a `statfs`, and each block device a direct read. Base images and CDs count too, since QEMU examines them as well.
+A stall that begins during a round's few commands still stops the guest. So does one of a network disk, which only QEMU can reach.
 
 Separate commands in place of the transaction were considered. From QEMU 8 on, adding the node that holds the bits takes the graph's lock, which also waits for every request. That was not tried.
-No test covers this half. The review's script passed once.
+`TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU` shows what is asked. No test stalls a device under a guest. The review's script, which stalls a share, passed once.

@@ -8,10 +8,12 @@
 
 **Fix.** They now make the dry run of a stopped domain's copy, on both hosts. A host describes a running domain for that as if it were shut off.
 
+At first that left a disk on tmpfs. Such a disk ties its domain to a host, but the mover answers that there is no local disk to copy, and that passed for consent. It is now a refusal.
+
 **What stays.** The drain's own dry run still plans the restart. An agent of 8d6a4501 cannot be asked.
 
 **Cost.** Two more calls before such a restart.
 
-**Test.** `TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow`.
+**Test.** `TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow` and `TestNoDomainIsShutDownForARestartIfItsDiskIsInMemory`.
 
 Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.
