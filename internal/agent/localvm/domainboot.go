@@ -43,6 +43,8 @@ type definitionState struct {
 	libvirt.Marker
 	nvramPath      string
 	log            libvirt.ImageLog
+	needsLog       bool
+	described      uint64 // the version that log belongs to
 	version, saved uint64
 	savedUnder     string // an incarnation of the store
 	savedAt        time.Time
@@ -89,7 +91,13 @@ func (h *Host) AdoptedDomains(incarnation string) (unsaved []string, held []libv
 
 // NoteSaved is for a version that DescribeDomain has given.
 func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
-	h.definitions.edit(name, func(d *definitionState) { d.saved, d.savedUnder, d.savedAt = version, incarnation, time.Now() })
+	d := h.definitions.edit(name, func(d *definitionState) { d.saved, d.savedUnder, d.savedAt = version, incarnation, time.Now() })
+	if d.described != version {
+		return
+	}
+	if err := h.config.Domains.Adoptions().NoteSaved(d.log); err != nil {
+		h.config.Log.Warn("cannot give up the domain's earlier image log", "vm", name, "error", err)
+	}
 }
 
 // DescribeDomain returns what another host needs in order to boot a domain. The version is good even after an error.
@@ -100,11 +108,11 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 	}
 	if p, about, err = h.config.Domains.Describe(ctx, vm); err == nil {
 		log, before := p.Log, h.definitions.get(vm.Name).log
-		if len(p.LocalFiles) > 0 { // so the domain needs none
-			log = libvirt.ImageLog{}
-		}
-		h.definitions.edit(vm.Name, func(d *definitionState) { d.nvramPath, d.log, d.noted = about.NVRAMPath, log, log.Revision })
-		if log.Failure != "" && log.Failure != before.Failure {
+		needsLog := len(p.LocalFiles) == 0 || p.Transient
+		h.definitions.edit(vm.Name, func(d *definitionState) {
+			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
+		})
+		if needsLog && log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
 		}
 	} else if errors.Is(err, domain.ErrNoDefinition) {
@@ -197,7 +205,7 @@ func (h *Host) keepWatchingDefinitions() {
 func (h *Host) keepCheckingImageLogs() {
 	for wait.For(h.ctx, logCheckInterval) {
 		for _, m := range h.config.Domains.Adoptions().All() {
-			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
+			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
 				h.definitions.edit(m.Name, func(d *definitionState) { d.savedAt = time.Time{} })
 			}
 		}
@@ -251,6 +259,10 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 				return err
 			}
 			err = nil
+		} else if err == nil && released && h.RunsUnmanaged(m.Name) {
+			if err := domains.EndImageLog(h.ctx, specOf(m)); err != nil { // a release needs no libvirtd
+				h.config.Log.Warn("the released domain's QEMU may log its images until it ends", "vm", m.Name, "error", err)
+			}
 		}
 		if err != nil || !released && !elsewhere {
 			return err

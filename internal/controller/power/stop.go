@@ -34,6 +34,8 @@ func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
 		if err := d.checkMayStartAgain(ctx, p); err != nil {
 			return outcome.Refusef("%s was left running, because it could not be started again: %s", vm.Name, outcome.MessageOf(err))
 		}
+	} else {
+		d.SaveArrival(ctx, vm.VM) // libvirt forgets a transient domain as it ends
 	}
 	if err := d.announceRestart(ctx, p); err != nil {
 		return err

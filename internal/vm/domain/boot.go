@@ -59,7 +59,7 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 		return p, about, ErrNoDefinition
 	}
 	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		log, err := libvirt.ImageLogger{Agent: c.Addr, Dirs: c.Arrivals.GuestDirs, Adoptions: c.Adoptions()}.Mark(daemon, domain)
+		log, err := c.imageLogger().Mark(daemon, domain)
 		if err != nil {
 			return err
 		}
@@ -80,6 +80,17 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 		err = ErrNoDefinition
 	}
 	return p, about, err
+}
+
+func (c Config) imageLogger() libvirt.ImageLogger {
+	return libvirt.ImageLogger{Agent: c.Addr, Dirs: c.Arrivals.GuestDirs, Adoptions: c.Adoptions()}
+}
+
+// EndImageLog is for a domain that runs on after its release.
+func (c Config) EndImageLog(ctx context.Context, vm fleet.Spec) error {
+	ctx, cancel := context.WithTimeout(ctx, endLogTimeout)
+	defer cancel()
+	return c.withDaemon(ctx, vm, c.imageLogger().End)
 }
 
 // RefreshFirmware returns a packed Portable with the UEFI variables and the TPM that the domain has
@@ -289,3 +300,6 @@ func (c *Copy) CutPower(ctx context.Context) error {
 
 // bootTimeout bounds a domain's start. It is a guess, with room for a large guest whose memory is pinned for a device.
 const bootTimeout = 10 * time.Minute
+
+// endLogTimeout is a guess. It must be shorter than a controller waits for a host to hear of a release.
+const endLogTimeout = 3 * time.Second

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
@@ -81,16 +82,17 @@ func (a Adoptions) TakeDeferred(id string) bool {
 // Remove leaves the domain to libvirt alone.
 func (a Adoptions) Remove(id string) error {
 	a.TakeDeferred(id)
-	if err := removeImageLog(a.imageLog(id)); err != nil {
+	if err := removeImageLog(a.imageLog(id), nil); err != nil {
 		return err
 	}
 	return errors.Join(a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id), a.Hold(id))
 }
 
-// logSuffix names the file that tells the hook where a domain's ImageLog is.
+// logSuffix names the file that tells the hook where a domain's ImageLog is. The file is empty if
+// QEMU may still write to a log on which nothing rests.
 const logSuffix = ".log"
 
-// imageLog is empty if the domain has never had a log on this host.
+// imageLog is empty if the domain has no log on this host.
 func (a Adoptions) imageLog(id string) string {
 	path, _ := os.ReadFile(a.adopted.path(id + logSuffix))
 	return string(path)
@@ -99,8 +101,30 @@ func (a Adoptions) imageLog(id string) string {
 // replaceImageLog deletes the domain's log, and notes where the next one will be.
 func (a Adoptions) replaceImageLog(id, path string) error {
 	old := a.imageLog(id)
-	if err := errors.Join(removeImageLog(old), removeImageLog(path)); err != nil || old == path {
+	if err := removeImageLog(path, nil); err != nil || old == path {
+		return err
+	}
+	if err := removeImageLog(old, time.After(logRemovalTimeout)); err != nil {
 		return err
 	}
 	return durable.WriteFile(a.adopted.path(id+logSuffix), []byte(path))
+}
+
+func (a Adoptions) mayLogImages(id string) bool {
+	_, err := os.Lstat(a.adopted.path(id + logSuffix))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// NoteSaved says that the ledger has a definition with that ImageLog. Nothing then rests on an earlier
+// log that could not be deleted, so neither the hook nor the next Mark waits for it.
+func (a Adoptions) NoteSaved(log ImageLog) error {
+	id := log.domain
+	if log.undeleted == "" {
+		return nil
+	}
+	defer lockLog(id)()
+	if a.imageLog(id) != log.undeleted {
+		return nil
+	}
+	return durable.WriteFile(a.adopted.path(id+logSuffix), nil)
 }

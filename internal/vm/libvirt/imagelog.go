@@ -13,9 +13,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 	"github.com/google/uuid"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 )
@@ -37,7 +39,10 @@ type ImageLog struct {
 
 	Revision Revision `json:"revision,omitzero"`
 
-	user User // on the host that has made the log
+	// These are for the host that has made the log.
+	user      User
+	domain    string // its UUID
+	undeleted string // an earlier log, which stands in the way of this one
 }
 
 // IsSpoilt reports whether a log that Mark has returned no longer proves anything.
@@ -56,6 +61,15 @@ const (
 
 	// logTail is how much of a log is searched for its last entry.
 	logTail = 1 << 20
+
+	// A write sets a file's two times alike. timesDiffer is a guess, for storage that sets one after the other.
+	timesDiffer = time.Second
+
+	// logRemovalTimeout bounds the wait for storage that a domain has left. It is a guess.
+	logRemovalTimeout = time.Second
+
+	// localLogs is for a transient domain that has no image in a file. QEMU's user can enter it.
+	localLogs = "/var/lib/libvirt/qemu"
 )
 
 var markInEntry = regexp.MustCompile(`"` + markPrefix + `(\w+)"`)
@@ -70,10 +84,15 @@ func (u User) lastMark(path string) (mark string, err error) {
 		return "", err
 	}
 	defer log.Close()
-	size, errSize := log.Seek(0, io.SeekEnd)
-	tail, err := io.ReadAll(io.NewSectionReader(log, max(0, size-logTail), logTail))
-	if err := cmp.Or(errSize, err); err != nil {
+	var stat unix.Stat_t
+	errStat := unix.Fstat(int(log.Fd()), &stat)
+	tail, err := io.ReadAll(io.NewSectionReader(log, max(0, stat.Size-logTail), logTail))
+	if err := cmp.Or(errStat, err); err != nil {
 		return "", err
+	}
+	// QEMU ignores a failed write. See journal/bug-694-a-log-that-cannot-be-written.md.
+	if time.Duration(stat.Ctim.Nano()-stat.Mtim.Nano()) > timesDiffer {
+		return "", fmt.Errorf("the owner, mode or attributes of %s have changed since its last entry, so QEMU may have been unable to write it", path)
 	}
 	for entry := range strings.Lines(string(tail)) {
 		if match := markInEntry.FindStringSubmatch(entry); match != nil {
@@ -148,14 +167,16 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 	defer lockLog(uuid.UUID(domain.UUID).String())()
 	before, err := c.Definition(domain)
 	host, errHost := c.thisHost()
-	if err := cmp.Or(err, errHost); err != nil || !before.writesDisks() {
+	if err := cmp.Or(err, errHost); err != nil {
 		return ImageLog{}, err
 	}
 	log := ImageLog{user: host.user}
-	if log.Path, err = l.pathFor(host, before); err == nil {
+	if log.Path, err = l.pathFor(host, domain, before); log.Path != "" {
 		log.Mark, err = l.markAt(log.Path, host, domain, before)
+	} else {
+		err = cmp.Or(l.end(host, domain), err)
 	}
-	if nvram := before.nvramPath(); err == nil {
+	if nvram := before.nvramPath(); err == nil && log.Path != "" {
 		if nvram != "" && host.IsShared(nvram) {
 			nvram = ""
 		}
@@ -171,10 +192,47 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 		return log, errChanging
 	}
 	if err != nil {
-		return ImageLog{Failure: err.Error()}, nil
+		log = ImageLog{Failure: err.Error()}
+	}
+	if errors.Is(err, errLogStays) {
+		log.domain, log.undeleted = before.UUID(), l.Adoptions.imageLog(before.UUID())
 	}
 	return log, nil
 }
+
+// End deletes a domain's log, and has its QEMU stop writing there.
+func (l ImageLogger) End(c *Conn, domain virt.Domain) error {
+	defer lockLog(uuid.UUID(domain.UUID).String())()
+	host, err := c.thisHost()
+	if err != nil {
+		return err
+	}
+	return l.end(host, domain)
+}
+
+// end deletes the log first, so that no mark outlasts the logging.
+func (l ImageLogger) end(host thisHost, domain virt.Domain) error {
+	id := uuid.UUID(domain.UUID).String()
+	if !l.Adoptions.mayLogImages(id) {
+		return nil
+	}
+	status, err := host.conn.Status(domain)
+	if err != nil || status != Running && host.conn.daemon.Phase(domain.Name) != "" {
+		return cmp.Or(err, errChanging)
+	}
+	storageAnswers := l.Adoptions.imageLog(id) != "" // if the next step succeeds
+	if err := l.Adoptions.replaceImageLog(id, ""); err != nil {
+		return err
+	}
+	if pid, _ := host.conn.daemon.Pid(domain.Name); status != Absent { // a domain that is shut off has none
+		if err := (loggingQEMU{host, domain, pid}).stop(l.nameOfLog(id), storageAnswers); err != nil {
+			return err
+		}
+	}
+	return l.Adoptions.adopted.Remove(id + logSuffix)
+}
+
+func (l ImageLogger) nameOfLog(id string) string { return fmt.Sprintf(".ferry-%s-%s.log", id, l.Agent) }
 
 // run is the daemon's number for this run of the domain, or zero if the domain is shut off.
 func (d *Definition) run() int {
@@ -184,29 +242,42 @@ func (d *Definition) run() int {
 	return *d.xml.ID
 }
 
-// pathFor prefers the storage of an image, since a guest that cannot reach that has stopped writing.
-func (l ImageLogger) pathFor(host thisHost, d *Definition) (string, error) {
+// pathFor prefers the storage of an image, on which the guest depends anyway. A domain that cannot have
+// a shared log gets a local one if it is transient, since its own host then boots it from the ledger's copy.
+// The path is empty if the domain needs no log, or can have none.
+func (l ImageLogger) pathFor(host thisHost, domain virt.Domain, d *Definition) (string, error) {
+	if !d.writesDisks() {
+		return "", nil
+	}
 	files, err := host.conn.pathsOf(d)
-	if err != nil {
+	persistent, errPersistent := host.conn.DomainIsPersistent(domain)
+	if err := cmp.Or(err, errPersistent); err != nil {
 		return "", err
 	}
+	name := l.nameOfLog(d.UUID())
 	var dirs []string
 	for _, f := range files {
 		if stat, _ := host.user.stat(f.Path); f.ReadOnly || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 			continue
 		}
-		image, err := host.Resolve(f.Path)
-		if err != nil || !host.IsShared(image) {
-			return "", cmp.Or(err, fmt.Errorf("%s is not on shared storage", f.Path))
+		switch image, err := host.Resolve(f.Path); {
+		case err != nil:
+			return "", err
+		case host.IsShared(image):
+			dirs = append(dirs, filepath.Dir(image))
+		case persistent == 0:
+			return filepath.Join(filepath.Dir(image), name), nil
+		default:
+			return "", fmt.Errorf("%s is not on shared storage", f.Path)
 		}
-		dirs = append(dirs, filepath.Dir(image))
 	}
 	dirs = append(dirs, l.Dirs...)
-	i := slices.IndexFunc(dirs, host.IsShared)
-	if i < 0 {
-		return "", errors.New("neither its disks nor any of guest-dirs are on a shared file system")
+	if i := slices.IndexFunc(dirs, host.IsShared); i >= 0 {
+		return filepath.Join(dirs[i], name), nil
+	} else if persistent == 0 {
+		return filepath.Join(localLogs, name), nil
 	}
-	return filepath.Join(dirs[i], fmt.Sprintf(".ferry-%s-%s.log", d.UUID(), l.Agent)), nil
+	return "", errors.New("neither its disks nor any of guest-dirs are on a shared file system")
 }
 
 // markAt keeps a mark that still holds, since the definition in the ledger may rest on it.
@@ -244,12 +315,26 @@ func writeNewFile(path, text string) error {
 	return errors.Join(err, file.Close())
 }
 
-// removeImageLog also removes the Revision beside the log.
-func removeImageLog(path string) error {
+var errLogStays = errors.New("cannot delete the domain's earlier log of images")
+
+// removals lets stalled storage hold only one thread for each log.
+var removals singleflight.Group
+
+// removeImageLog also removes the Revision beside the log. If it gives up, the removal may still happen later.
+func removeImageLog(path string, giveUp <-chan time.Time) error {
 	if path == "" {
 		return nil
 	}
-	return errors.Join(removeAsOwner(path), removeAsOwner(path+revisionSuffix))
+	remove := func() (any, error) { return nil, cmp.Or(removeAsOwner(path), removeAsOwner(path+revisionSuffix)) }
+	select {
+	case removal := <-removals.DoChan(path, remove):
+		if removal.Err != nil {
+			return fmt.Errorf("%w: %w", errLogStays, removal.Err)
+		}
+		return nil
+	case <-giveUp:
+		return fmt.Errorf("%w: the storage of %s does not answer", errLogStays, path)
+	}
 }
 
 // removeAsOwner acts as the file's owner if the storage squashes root. So does the hook.

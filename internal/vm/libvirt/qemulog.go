@@ -43,16 +43,34 @@ func (q loggingQEMU) start(path, mark string) error {
 	if err := q.writeThrough(path); err != nil {
 		return fmt.Errorf("make QEMU write %s without a cache: %w", path, err)
 	}
-	for _, event := range switchEvents {
-		order := fmt.Sprintf(`{"execute": "trace-event-set-state", "arguments": {"name": %q, "enable": true}}`, event)
-		if err := q.conn.askQEMU(q.domain, order, new(struct{})); err != nil {
-			return err
-		}
+	if err := q.trace(true); err != nil {
+		return err
 	}
 	// QEMU logs this, and then refuses it. The daemon first finishes a snapshot that it has begun.
 	order := fmt.Sprintf(`{"execute": "blockdev-add", "arguments": {"driver": "file", "node-name": "ferry-mark", "filename": %q}}`, markPrefix+mark)
 	_, err = q.conn.QEMUDomainMonitorCommand(q.domain, order, 0)
 	return err
+}
+
+// stop undoes start. QEMU would wait for stalled storage as it closes the log, so that step is optional.
+func (q loggingQEMU) stop(name string, closeLog bool) error {
+	if err := q.trace(false); err != nil || !closeLog || ownLog(q.pid) != "" || slices.ContainsFunc(argumentsOf(q.pid), isLogOption) {
+		return err
+	}
+	if path := q.mountPoint(name); path != "" {
+		_ = namespace.InsideMounts(q.pid, func() error { return unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) }) // start may have failed before it
+	}
+	return q.open(os.DevNull)
+}
+
+func (q loggingQEMU) trace(enable bool) error {
+	for _, event := range switchEvents {
+		order := fmt.Sprintf(`{"execute": "trace-event-set-state", "arguments": {"name": %q, "enable": %t}}`, event, enable)
+		if err := q.conn.askQEMU(q.domain, order, new(struct{})); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func argumentsOf(pid int) []string {
@@ -112,13 +130,26 @@ func (q loggingQEMU) redirect(path string) error {
 		return err
 	}
 	defer log.Close()
-	// libvirt's AppArmor profile lets QEMU open only its images, and the files beside its monitor.
-	if daemon := q.conn.daemon; daemon.findInStatus(q.domain.Name, namespaceInStatus) != "" {
-		path = filepath.Join(filepath.Dir(daemon.Monitor(q.domain.Name)), filepath.Base(path))
+	if inside := q.mountPoint(filepath.Base(path)); inside != "" {
+		path = inside
 		if err := q.mount(log, path); err != nil {
 			return fmt.Errorf("show QEMU its log at %s: %w", path, err)
 		}
 	}
+	return q.open(path)
+}
+
+// mountPoint is where QEMU is shown its log, or empty if it has no mount namespace of its own.
+// libvirt's AppArmor profile lets QEMU open only its images, and the files beside its monitor.
+func (q loggingQEMU) mountPoint(name string) string {
+	if daemon := q.conn.daemon; daemon.findInStatus(q.domain.Name, namespaceInStatus) != "" {
+		return filepath.Join(filepath.Dir(daemon.Monitor(q.domain.Name)), name)
+	}
+	return ""
+}
+
+// open has QEMU close its log, and open another.
+func (q loggingQEMU) open(path string) error {
 	const human = 1 // VIR_DOMAIN_QEMU_MONITOR_COMMAND_HMP
 	said, err := q.conn.QEMUDomainMonitorCommand(q.domain, "logfile "+strconv.Quote(path), human)
 	if said = strings.TrimSpace(said); said != "" {
@@ -141,7 +172,7 @@ func (q loggingQEMU) mount(file *os.File, path string) error {
 	})
 }
 
-// writeThrough makes each of QEMU's entries reach shared storage before QEMU goes on.
+// writeThrough makes each of QEMU's entries reach storage before QEMU goes on.
 func (q loggingQEMU) writeThrough(path string) error {
 	process, err := unix.PidfdOpen(q.pid, 0)
 	if err != nil {
@@ -155,17 +186,26 @@ func (q loggingQEMU) writeThrough(path string) error {
 	defer unix.Close(log)
 	var system unix.Statfs_t
 	switch err := unix.Fstatfs(log, &system); {
-	case err != nil || !slices.Contains(sharedFileSystems, uint32(system.Type)):
-		return err // only this machine can read that log, and it reads the cache
-	case slices.Contains([]uint32{gfs2Magic, unix.OCFS2_SUPER_MAGIC, lustreMagic}, uint32(system.Type)):
-		// These take direct writes only in whole blocks, but obey `chattr +S`.
-		const synchronous = 0x8 // FS_SYNC_FL
-		flags, err := unix.IoctlGetUint32(log, unix.FS_IOC_GETFLAGS)
-		if err != nil {
-			return err
+	case err != nil:
+		return err
+	case !slices.Contains(sharedFileSystems, uint32(system.Type)):
+		if ownLog(q.pid) == "" { // which may be busy
+			_ = makeSynchronous(log) // not every file system can, and only a power cut empties the cache that this machine reads
 		}
-		return unix.IoctlSetPointerInt(log, unix.FS_IOC_SETFLAGS, int(flags|synchronous))
+		return nil
+	case slices.Contains([]uint32{gfs2Magic, unix.OCFS2_SUPER_MAGIC, lustreMagic}, uint32(system.Type)):
+		return makeSynchronous(log) // these take direct writes only in whole blocks
 	}
 	_, err = unix.FcntlInt(uintptr(log), unix.F_SETFL, unix.O_DIRECT) // and no O_APPEND, which NFS refuses with it
 	return err
+}
+
+// makeSynchronous is `chattr +S`.
+func makeSynchronous(file int) error {
+	const synchronous = 0x8 // FS_SYNC_FL
+	flags, err := unix.IoctlGetUint32(file, unix.FS_IOC_GETFLAGS)
+	if err != nil {
+		return err
+	}
+	return unix.IoctlSetPointerInt(file, unix.FS_IOC_SETFLAGS, int(flags|synchronous))
 }

@@ -85,8 +85,8 @@ func (a Adoptions) NoteEdits(domain Marker, last Revision) (Revision, error) {
 	if now, err := currentRevision(domain.Name, last.NVRAMPath); err != nil || log == "" || now == last {
 		return last, err
 	}
+	owner := ownerOfPath(log + revisionSuffix) // first, so that storage which has stalled holds no lock
 	defer lockLog(domain.UUID)()
-	owner := ownerOfPath(log + revisionSuffix)
 	written, err := owner.readRevision(log)
 	if err != nil { // then nothing vouches for the saved definition
 		return Revision{}, err
