@@ -101,3 +101,24 @@ func TestARepeatedAdoptionIgnoresNothingThatItIsAskedFor(t *testing.T) {
 	r.expect(1, adopt+" --group h", "not in the group h")
 	r.expect(1, adopt+join+",fd00::5", "another network or address")
 }
+
+// Bug 697.
+func TestAStopMissesNoDomainThatLibvirtHasStarted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	db := []*agentv1.UnmanagedDomain{{Name: "db", Uuid: firstUUID}}
+	r.unmanaged.Store("r0h0", db)
+	r.expect(0, "vm adopt db --at r0h0")
+	for range 3 {
+		r.unmanaged.Store("r0h0", db)
+		r.onShutDown.Store("db", func() { r.unmanaged.Delete("r0h0") })
+		r.expect(0, "vm stop db --force")
+		if _, runs := r.unmanaged.Load("r0h0"); runs {
+			t.Fatal("the stop has succeeded, and the domain runs")
+		}
+	}
+
+	r.unmanaged.Store("r1h0", db)
+	r.await("the other host has reported the domain", func() bool { return strings.Contains(r.run("audit").stdout, "r1h0") })
+	r.expect(exitRefused, "vm stop db --force", "libvirt runs db on r1h0")
+}

@@ -32,6 +32,9 @@ func (d *Driver) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (*fer
 	}
 	vms, err := d.eachVM(ctx, req.Names, func(name string) error {
 		defer d.Jobs.Unprepare(ctx, name, "the VM is being stopped")()
+		if err := d.awaitTakeBack(ctx, name); err != nil {
+			return err
+		}
 		_, err := d.Reach(ctx, lifecycle.Goal{VM: name, Ends: true, Grace: grace, Running: req.ToStartAgain, Sequence: req.Sequences[name]})
 		if err == nil && !req.ToStartAgain {
 			err = d.oweNoBoot(ctx, name)

@@ -20,7 +20,33 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/repair"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
+
+// awaitTakeBack comes before a stop, which can end only a copy that Ferry manages. It waits for a
+// domain that libvirt has just started, and fails if libvirt goes on running the domain without Ferry.
+func (d *Driver) awaitTakeBack(ctx context.Context, name string) error {
+	if vm, _ := d.Fleet.VM(name); vm.Hypervisor != fleet.Libvirt {
+		return nil
+	}
+	for until := time.Now().Add(leader.FollowRestartTimeout); ; {
+		vm, err := d.CurrentVM(ctx, name)
+		host, _ := d.Fleet.Host(vm.Host)
+		if err != nil || host.Report.CopyOf(name) != nil {
+			return err
+		}
+		if d.Fleet.RunsEdited(vm.VM) {
+			return outcome.Refusef("libvirt runs %s on %s with an edited interface, so Ferry does not manage it\n  try: virsh shutdown %[1]s on %[2]s", name, vm.Host)
+		}
+		mayBeTakenBack := host.Report.Answered() && host.Report.RunsUnmanaged(name)
+		if err := d.checkLibvirtRunsNoCopy(vm.VM, ""); err == nil || !mayBeTakenBack || time.Now().After(until) {
+			return err
+		}
+		if !wait.For(ctx, definitionsInterval) {
+			return ctx.Err()
+		}
+	}
+}
 
 // shutDown has the VM's host end its copy.
 func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
