@@ -122,3 +122,13 @@ func TestAStopMissesNoDomainThatLibvirtHasStarted(t *testing.T) {
 	r.await("the other host has reported the domain", func() bool { return strings.Contains(r.run("audit").stdout, "r1h0") })
 	r.expect(exitRefused, "vm stop db --force", "libvirt runs db on r1h0")
 }
+
+func TestNoDomainThatRunsTheStoreIsAdopted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.interfaces.Store("control", &agentv1.DomainInterface{Mac: []byte{0x52, 0x54, 0, 0, 0, 1}, Bridge: "br0", Ips: []string{r.ledger.Members()[0].String()}})
+	r.interfaces.Store("db", &agentv1.DomainInterface{Mac: []byte{0x52, 0x54, 0, 0, 0, 2}, Bridge: "br0", Ips: []string{"192.0.2.9"}})
+	r.unmanaged.Store("r0h0", []*agentv1.UnmanagedDomain{{Name: "control", Uuid: firstUUID}, {Name: "db", Uuid: secondUUID}})
+	r.expect(1, "vm adopt control db --at r0h0", "a member of Ferry's store")
+	r.wantBoots("db@r0h0")
+}
