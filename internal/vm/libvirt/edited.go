@@ -7,11 +7,46 @@ import (
 	"slices"
 	"strings"
 
+	"libvirt.org/go/libvirtxml"
+
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // This file applies a move hook's edits of a definition to the rest of the source's description of
 // the domain.
+
+// CheckSameHardware fails if an edit gives a guest other memory, vCPUs, MACs or disks. What backs them
+// on the host may change. Vetting reports bad XML.
+func CheckSameHardware(before, after string) error {
+	was, errBefore := Parse(before)
+	now, errAfter := Parse(after)
+	if errBefore != nil || errAfter != nil {
+		return nil
+	}
+	had := was.hardware()
+	for i, has := range now.hardware() {
+		if has != had[i] {
+			return fmt.Errorf("%.200s have become %.200s", had[i], has)
+		}
+	}
+	return nil
+}
+
+func (d *Definition) hardware() []string {
+	var macs, disks []string
+	for _, card := range d.Interfaces() {
+		macs = append(macs, card.MAC.String())
+	}
+	for _, disk := range d.xml.Devices.Disks {
+		if disk.Target != nil {
+			disks = append(disks, disk.Target.Dev)
+		}
+	}
+	slices.Sort(macs)
+	slices.Sort(disks)
+	memory := cmp.Or(d.xml.Memory, new(libvirtxml.DomainMemory))
+	return []string{fmt.Sprintf("%d %s of memory", memory.Value, cmp.Or(memory.Unit, "KiB")), fmt.Sprint(d.CPUs(), " vCPUs"), fmt.Sprint("the MACs ", macs), fmt.Sprint("the disks ", disks)}
+}
 
 // Edited returns the offer with other definitions, which have yet to be vetted. A disk that has another
 // path in them must still be the one that the source has open.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/cores"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // Config is the operator's settings. An empty Program means that the host has no hook.
@@ -137,13 +138,20 @@ func (d Definitions) write(dir string, writeFile func(string, []byte) error) err
 }
 
 func (d Definitions) readEdits(dir string) (Definitions, error) {
+	offered := d
 	err := d.each(func(file string, text *string) (err error) {
 		if *text, err = readResult(dir, file); err == nil && *text == "" {
 			err = fleet.Incompatible(fmt.Errorf("its move hook has left %s empty", file))
 		}
 		return err
 	})
-	return d, err
+	if err != nil {
+		return d, err
+	}
+	if err := libvirt.CheckSameHardware(offered.Persistent, d.Persistent); err != nil {
+		return d, fleet.Incompatible(fmt.Errorf("its move hook must not change the hardware in %s, where %w", persistentFile, err))
+	}
+	return d, nil
 }
 
 func readResult(dir, name string) (string, error) {

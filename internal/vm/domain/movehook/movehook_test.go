@@ -171,3 +171,22 @@ func TestADomainThatIsShutOffIsCommittedOnceItIsDefined(t *testing.T) {
 		t.Error("the calls are", s.calls())
 	}
 }
+
+func TestAHookCannotChangeTheHardwareOfTheNextBoot(t *testing.T) {
+	db := Definitions{Persistent: `<domain><memory unit='KiB'>32768</memory><vcpu>2</vcpu><devices>
+<disk type='file'><source file='/old/db.raw'/><target dev='vda'/></disk>
+<interface type='bridge'><mac address='52:54:00:00:00:60'/><source bridge='br0'/></interface>
+</devices></domain>`}
+	for edit, allowed := range map[string]bool{
+		"s/old/new/; s/br0/br1/": true, "s/32768/65536/": false, "s/KiB/MiB/": false, "s/>2</>4</": false, "s/:60/:61/": false, "/<interface/d": false, "/<disk/d": false,
+	} {
+		s := newSite(t)
+		s.write("prepare", "sed -i '"+edit+"' persistent.xml")
+		hook := s.open(time.Minute)
+		errPrepare := hook.Prepare(t.Context(), first, db, func(Definitions) error { return nil })
+		s.write("check", ". $site/prepare")
+		if _, _, errCheck := hook.Check(t.Context(), first, db); (errCheck == nil) != allowed || (errPrepare == nil) != allowed {
+			t.Errorf("after %s, check says %v, and prepare %v", edit, errCheck, errPrepare)
+		}
+	}
+}
