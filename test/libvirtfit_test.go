@@ -180,3 +180,18 @@ func TestADryRunPassesNoDomainThatAHostHasNotChecked(t *testing.T) {
 		syscall.Kill(daemon, syscall.SIGCONT)
 	}
 }
+
+// Bug 559.
+func TestABootKeepsTheCPUsThatTheMoveHookHasChosen(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	cpus := cores.Of(os.Getpid())[:2]
+	here.adoptNamed("db", "", "<os>", fmt.Sprintf("<cputune><vcpupin vcpu='0' cpuset='%d'/></cputune><os>", cpus[0]))
+	there.sh("install /dev/stdin /run/hook <<'END'\n#!/bin/sh\nsed -i -E 's/(cpuset=.)[0-9]+/\\1%d/' persistent.xml\nEND", cpus[1])
+	there.agent = append(there.agent, "--move-hook", "/run/hook", "--pinned-cpus", fmt.Sprint(cpus[0]))
+	there.confine()
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "vm start db --at r1h0")
+	if got := there.sh("virsh -q vcpupin db | awk '{print $2}'"); got != fmt.Sprint(cpus[1]) {
+		t.Errorf("the vCPU is on CPU %s, and the hook has chosen %d", got, cpus[1])
+	}
+}

@@ -199,7 +199,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 		if text, err = c.admitBoot(daemon, c.NewReception(), vm, p); err != nil {
 			return err
 		}
-		pinned, release, err := c.Pins.Reserve(daemon, c.Arrivals, libvirt.Offer{Persistent: text})
+		pinned, release, err := c.Pins.Reserve(daemon, c.Arrivals, libvirt.Offer{Persistent: text, Origin: libvirt.Origin{KeepPins: p.Origin.KeepPins}})
 		if err != nil {
 			return err
 		}

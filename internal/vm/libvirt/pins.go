@@ -111,12 +111,10 @@ func (p *Pins) choose(c *Conn, rules vet.Rules, offer Offer, planned []claims) (
 		free := slices.DeleteFunc(ours.nearHugePages(host, had), func(cpu pinning.CPU) bool {
 			return !slices.Contains(allowed, cpu.ID) || slices.Contains(taken.pinned, cpu.ID) || slices.Contains(taken.helpers, cpu.ID)
 		})
-		for _, free := range [][]pinning.CPU{pinning.WholeCores(free, host), free} {
-			if choice, found := pinning.Choose(had, free); found {
-				usable := slices.DeleteFunc(parseSet(readSystem("cpu/online")), func(id int) bool { return slices.Contains(taken.dedicated, id) })
-				offer.Running, offer.Persistent = repin(offer.Running, choice, usable), repin(offer.Persistent, choice, usable)
-				return offer, nil
-			}
+		if choice, found := offer.chooseAmong(free, host, had); found {
+			usable := slices.DeleteFunc(parseSet(readSystem("cpu/online")), func(id int) bool { return slices.Contains(taken.dedicated, id) })
+			offer.Running, offer.Persistent = repin(offer.Running, choice, usable), repin(offer.Persistent, choice, usable)
+			return offer, nil
 		}
 	}
 	if mayStay {
@@ -129,6 +127,27 @@ func (p *Pins) choose(c *Conn, rules vet.Rules, offer Offer, planned []claims) (
 		}
 	}
 	return offer, fleet.Incompatible(fmt.Errorf("%w; see pinned-cpus in this agent's configuration", err))
+}
+
+// chooseAmong gives a vCPU one of the CPUs of its domain's other threads only if nothing else will do.
+func (o Offer) chooseAmong(free, host, had []pinning.CPU) (pinning.Choice, bool) {
+	own := claimsOf(o.Running, o.Persistent).pinned
+	for _, definition := range []string{o.Running, o.Persistent} {
+		_, _ = vet.Walk(definition, func(p vet.Part) { // vetting reports bad XML
+			if p.Kind == "cputune/emulatorpin" || p.Kind == "cputune/iothreadpin" {
+				own = append(own, parseSet(p.Get("cpuset"))...)
+			}
+		})
+	}
+	apart := slices.DeleteFunc(slices.Clone(free), func(cpu pinning.CPU) bool {
+		return slices.Contains(own, cpu.ID) && !slices.ContainsFunc(had, func(old pinning.CPU) bool { return old.ID == cpu.ID })
+	})
+	for _, free := range [][]pinning.CPU{pinning.WholeCores(apart, host), apart, pinning.WholeCores(free, host), free} {
+		if choice, found := pinning.Choose(had, free); found {
+			return choice, true
+		}
+	}
+	return pinning.Choice{}, false
 }
 
 // claimsOfDomains returns those of the live definitions, and those of the next boots.
