@@ -53,20 +53,19 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	t.Log(l.ferry("attach", "away"))
 	wantEdits("r1h0")
 
-	beginReturn := func(job string) {
+	// Nobody carries the source's label to the destination, so the disks are long in changing hands.
+	uuid := strings.TrimSpace(must.Get(l.virshOn("r1h0", "domuuid", "db-0")))
+	stallReturn := func(job string) {
 		must.Do(t, os.Remove(l.onDrive("r0h0", ".ferry-copy.db-0.raw"))) // so that the copy takes a while
 		l.ferry("undrain", "r0", "--return", "--detach", "--id", job)
 		l.eventually("the return has begun", func() bool { return allocatedBytes(l.onDrive("r0h0", ".ferry-copy.db-0.raw")) > 0 })
+		l.signalControllers(syscall.SIGSTOP)
+		l.awaitLabelOf(uuid, "r1h0", "leaving")
+		if _, err := l.virshOn("r1h0", "attach-disk", "db-0", l.localPath("later.raw"), "vdc", "--sourcetype", "file", "--config"); err == nil {
+			t.Error("virsh has confirmed an edit that the destination will never hear of")
+		}
 	}
-
-	// Nobody carries the source's label to the destination, so the disks are long in changing hands.
-	uuid := strings.TrimSpace(must.Get(l.virshOn("r1h0", "domuuid", "db-0")))
-	beginReturn("refused")
-	l.signalControllers(syscall.SIGSTOP)
-	l.awaitLabelOf(uuid, "r1h0", "leaving")
-	if _, err := l.virshOn("r1h0", "attach-disk", "db-0", l.localPath("later.raw"), "vdc", "--sourcetype", "file", "--config"); err == nil {
-		t.Error("virsh has confirmed an edit that the destination will never hear of")
-	}
+	stallReturn("refused")
 	l.installImage("r0h0", "db-0.raw", 'x') // so that the domain stays
 	l.signalControllers(syscall.SIGCONT)
 	l.try("attach", "refused")
@@ -76,10 +75,11 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	})
 	wantEdits("r1h0")
 
-	// A change of this flag restarts no copy.
+	// This flag can still change while edits are refused.
 	must.Do(t, os.Remove(l.onDrive("r0h0", "db-0.raw")))
-	beginReturn("home")
+	stallReturn("home")
 	must.Get(l.virshOn("r1h0", "autostart", "db-0", "--disable"))
+	l.signalControllers(syscall.SIGCONT)
 	l.ferry("attach", "home")
 	if found, err := l.virshOn("r0h0", "dominfo", "db-0"); !regexp.MustCompile(`Autostart: +disable`).MatchString(found) {
 		t.Fatalf("the domain has not come home with its new flag: %v\n%s", err, found)
