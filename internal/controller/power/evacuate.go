@@ -120,7 +120,7 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 // listToEvacuate returns the VMs that a dead host ran or is owed a boot of, and names its others.
 func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms []fleet.VM, stopped []string) {
 	// A backup does not show which VMs have been booted and stopped again since.
-	wasCutShort := earlier.UnderWay && (earlier.Incarnation == d.Fleet.Incarnation() || !d.Fleet.Recovery().Forgot)
+	wasCutShort := earlier.UnderWay && !d.Fleet.Recovery().ForgotSince(earlier.Incarnation)
 	for _, vm := range d.Fleet.VMs(func(vm fleet.VM) bool {
 		return vm.Host == host || vm.Move.UnderWay() && vm.Move.To == host || earlier.VMs[vm.Name].MAC == vm.MAC
 	}) {

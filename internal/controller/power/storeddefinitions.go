@@ -84,7 +84,7 @@ func (d *Driver) fallBackOnStored(ctx context.Context, p *pursuit, isGone bool) 
 		loss = "the state of its TPM"
 	case definition.LocalTpm && isGone:
 		loss = "any change to the state of its TPM since it was last seen shut off"
-	case isGone && d.Fleet.Recovery().Forgot && p.vm.Stale:
+	case isGone && p.vm.Stale && d.Fleet.Recovery().ForgotSince(vm.Incarnation):
 		loss = "any change to its definition since the store's backup"
 	}
 	return definition, loss, mustStay, nil

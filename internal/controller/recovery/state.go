@@ -48,6 +48,9 @@ type State struct {
 	Forgot        bool `json:"forgot,omitzero"`
 	ForgotEarlier bool `json:"forgot_earlier,omitzero"`
 
+	// Unbroken lists the earlier incarnations since the last one that forgot, and that one too.
+	Unbroken []string `json:"unbroken,omitempty"`
+
 	// Remembered is the highest count that a controller or a host has brought into this incarnation.
 	Remembered int64 `json:"remembered,omitzero"`
 
@@ -136,6 +139,14 @@ func (s State) SeemsIntact() bool {
 // EverForgot reports whether the store is known to have been wiped or restored, at any time.
 func (s State) EverForgot() bool { return s.Forgot || s.ForgotEarlier }
 
+// ForgotSince reports whether the store may have lost a write that came after one of that incarnation.
+func (s State) ForgotSince(incarnation string) bool {
+	return incarnation != s.Incarnation && (s.Forgot || s.ForgotEarlier && !slices.Contains(s.Unbroken, incarnation))
+}
+
+// maxUnbroken bounds the State's size. An older incarnation counts as from before the store forgot.
+const maxUnbroken = 32
+
 // Recover ends the recovery. Every host must have reported, or have been fenced.
 func (s *State) Recover() {
 	s.Confirmed, s.Short = true, false
@@ -182,13 +193,19 @@ func (s *State) Vacate(addrs ...netip.Addr) {
 
 // Begin carries the State over into a new incarnation. The State is zero if the store had none.
 func (s *State) Begin(incarnation string, restored bool, now time.Time) {
+	var unbroken []string
+	if s.Forgot {
+		unbroken = []string{s.Incarnation}
+	} else if s.ForgotEarlier {
+		unbroken = append([]string{s.Incarnation}, s.Unbroken[:min(len(s.Unbroken), maxUnbroken-1)]...)
+	}
 	*s = State{
 		Incarnation: incarnation, Count: s.Count, CountFound: s.Count, Moves: s.Moves, MovesFound: s.Moves,
 		Missing: s.Missing, Vacated: s.Vacated, Controllers: s.Controllers,
 		Edition: s.Edition, EditionDigest: s.EditionDigest, EditionSince: s.EditionSince,
 		Reserved: s.Reserved, ReservedBefore: s.Reserved, Permitted: s.Permitted,
 		LastDeletion: s.LastDeletion, DeletionBefore: s.LastDeletion, Interim: s.Interim,
-		Short: restored || s.Count > 0 && s.Recovering(), Forgot: restored, ForgotEarlier: s.EverForgot(),
+		Short: restored || s.Count > 0 && s.Recovering(), Forgot: restored, ForgotEarlier: s.EverForgot(), Unbroken: unbroken,
 	}
 	if s.Count == 0 {
 		// A count from before a wipe must not pass for a later one, even if no controller has it.
