@@ -95,6 +95,9 @@ const (
 // tryAgain is the exit code EX_TEMPFAIL.
 const tryAgain = 75
 
+// These exit codes are how shells, flock and timeout report a signal.
+const firstSignal, lastSignal = 128 + 1, 128 + 64
+
 // Check asks whether this host may take a domain. It returns the edits that Prepare would make, and
 // the names of what Prepare would provide.
 func (h *Hook) Check(ctx context.Context, move Move, offered Definitions) (edited Definitions, provides []string, err error) {
@@ -196,7 +199,7 @@ func (h *Hook) call(ctx context.Context, v verb, move Move, dir string) error {
 		return fmt.Errorf("its move hook's %s did not end within %v%v", v, h.Timeout, said)
 	default:
 		code := cmd.ProcessState.ExitCode()
-		refuses := code > 0 && code < 128 && code != tryAgain
+		refuses := code > 0 && code != tryAgain && (code < firstSignal || code > lastSignal)
 		return fleet.IncompatibleIf(refuses, fmt.Errorf("its move hook's %s failed (%w)%v", v, err, said))
 	}
 }

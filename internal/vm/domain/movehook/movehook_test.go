@@ -125,6 +125,7 @@ func TestEveryPrepareThatFailsIsUndoneAndOnlyARefusalRulesTheHostOut(t *testing.
 		refuses      bool
 	}{
 		{`yes | head -c 100000 >&2; printf 'no\033 room\377\n' >&2; exit 1`, "y no room", true},
+		{"exit 255", "exit status 255", true},
 		{"exit 75", "exit status 75", false},
 		{"kill -9 $$", "prepare failed", false},
 		{"rm live.xml", "no usable live.xml", true},
