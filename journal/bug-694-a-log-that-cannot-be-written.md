@@ -1,0 +1,22 @@
+# Bug 694: an evacuation trusts a log that QEMU could not write
+
+**Open, in part.** An independent review of the fix of [bug 321](bug-321-an-unseen-snapshot.md) found it.
+
+**How it showed.** A share refused writes, after `chattr -R +i` on its server, and the agent was down. The operator rescued the disk with `blockcopy --pivot`.
+The host died, the share was mended, and the evacuation booted the old image.
+
+**Cause.** QEMU ignores a failed write of a trace entry, so the mark stays last.
+
+| Option | Result |
+| --- | --- |
+| **Distrust a log whose inode has changed since its last entry** | Built. Protecting a file, or lifting that, leaves its change time after its modification time. That covers `chattr`, `chmod` and `chown`. |
+| Reserve room in the log, for a full share | Not built. A log holds one short mark, so the next entry fits in a block that it already has. A server that copies on write would gain nothing from a reserve. |
+| Search for the new image | Not built. It can be on the dead host's own drive. |
+| Distrust every log after an outage of the agent | Not built. A host that is cut off and then fenced looks the same, so most evacuations would be refused. |
+
+**What stays.** An export that turns read-only, or that fails writes with an I/O error, leaves no trace in the log. A live agent replaces the ledger's definition within seconds, so the agent must be down too.
+One thing is left to try: the domain's keeper could withdraw the mark through another share.
+
+**Cost.** If you change a log's owner or mode while its agent is down, the domain needs `--new-disk`. A live agent makes a new log.
+
+**Tests.** `TestNoEvacuationTrustsALogThatWasWriteProtected` failed without the fix, and the review's script passes with it. `TestNoEvacuationTrustsALogThatHasMissedAnEntry` is marked, and imitates the rest.
