@@ -19,6 +19,9 @@ type element struct {
 	attributes []attribute
 	text       string
 	children   []*element
+
+	// tail is the text that follows the element. It is kept apart only in metadata, which libvirt merely stores.
+	tail string
 }
 
 type attribute struct{ name, value string }
@@ -53,13 +56,25 @@ func parse(text string) (*element, error) {
 			if nameOf(token.Name) != inner.name {
 				return nil, fmt.Errorf("the XML closes %q, which is not open", nameOf(token.Name))
 			}
-			if len(inner.children) > 0 && strings.TrimSpace(inner.text) == "" {
-				inner.text = "" // it was only indentation
-			}
+			inner.dropIndentation()
 			open = open[:len(open)-1]
 		case xml.CharData:
-			inner.text += string(token)
+			if inMetadata := len(open) > 3 && open[2].name == "metadata"; inMetadata && len(inner.children) > 0 {
+				inner.children[len(inner.children)-1].tail += string(token)
+			} else {
+				inner.text += string(token)
+			}
 		}
+	}
+}
+
+func (e *element) dropIndentation() {
+	hasWords := func(child *element) bool { return strings.TrimSpace(child.tail) != "" }
+	if strings.TrimSpace(e.text) != "" || slices.ContainsFunc(e.children, hasWords) {
+		return
+	}
+	for _, child := range e.children {
+		e.text, child.tail = "", ""
 	}
 }
 
@@ -96,6 +111,7 @@ func (e *element) write(out *strings.Builder) {
 	escape(e.text)
 	for _, child := range e.children {
 		child.write(out)
+		escape(child.tail)
 	}
 	out.WriteString("</" + e.name + ">")
 }

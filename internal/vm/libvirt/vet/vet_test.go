@@ -267,3 +267,11 @@ func FuzzWhatPassesIsWrittenOneWay(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyMetadataKeepsItsTextInPieces(t *testing.T) {
+	const metadata = `<metadata><x:n xmlns:x="urn:x">one<x:b>two</x:b> <x:b>three</x:b>four</x:n></metadata>`
+	got, err := Walk("<domain><name>a<b></b>c</name>"+metadata+"</domain>", func(Part) {})
+	if want := "<domain><name>ac<b></b></name>" + metadata + "</domain>"; got != want {
+		t.Errorf("got %s, %v; want %s", got, err, want)
+	}
+}
