@@ -183,6 +183,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [A review of local disks, the move hook and evacuation](disks-and-boots-review.md) | An independent review found thirteen bugs. Two lost flushed writes, and two ran a domain twice. |
 | [A first trial from the guides](first-trial.md) | A model that had not seen the project finished four tasks from the guides alone, and found misleading advice and a package without the demo. |
 | [Two unexplained failures](two-unexplained-failures.md) | A domain's retry can miss its spare, and one story of the audit has failed. |
+| [The leads of the reviews of domains and tools](leads-of-domains-and-tools.md) | One lead lost an edit, and several were smaller bugs. |
 
 ## Measurements
 
@@ -551,6 +552,16 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 765: a copy that reuses a spare loses its guard with its agent](bug-765-a-reused-spare-loses-its-guard.md) | Fixed. |
 | [Bug 766: a guest that was to restart stays down if libvirtd crashes](bug-766-libvirtd-crashes-as-it-kills-qemu.md) | Fixed. |
 | [Bug 770: the gate times routes under the race detector, beside other tests](bug-770-routes-timed-under-the-race-detector.md) | Fixed. |
+| [Bug 694: an evacuation trusts a log that QEMU could not write](bug-694-a-log-that-cannot-be-written.md) | Open, in part. |
+| [Bug 695: the log of images ties a domain to a share that it has left](bug-695-a-log-on-a-share-that-was-left.md) | Fixed. |
+| [Bug 697: `ferry vm stop` misses a domain that libvirt has just started](bug-697-a-stop-misses-a-domain.md) | Fixed. |
+| [Bug 761: a stopped transient domain with a local disk cannot start](bug-761-a-transient-domain-cannot-start.md) | Fixed. |
+| [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |
+| [Bug 780: a move hook changes the hardware of a domain's next boot](bug-780-a-hook-changes-the-hardware.md) | Fixed. |
+| [Bug 781: a control plane in adopted domains does not come back](bug-781-a-domain-that-runs-the-store.md) | Narrowed. |
+| [Bug 782: a restart of the store hides an earlier restore](bug-782-a-restart-hides-a-restore.md) | Fixed. |
+| [Bug 783: a move hook that exits with 255 is called again and again](bug-783-a-hook-exits-with-255.md) | Fixed. |
+| [Bug 784: a move reorders mixed text in a domain's metadata](bug-784-reordered-metadata.md) | Fixed. |
 
 ## Writing an entry
 

@@ -9,10 +9,8 @@ Independent reviews repeated each beside a control, unless its row says otherwis
 | --- | --- | --- | --- |
 | 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. | Nobody keeps its record. [A fix](unmerged-669.patch) passed its own test, but the command's tests did not finish with it. |
 | 539 | 2 | A drain restarts the next VM of a spread group while the last one is still booting, so all can be down at once. | A restart counts as over once its guest has started. |
-| 697 | 2 | `ferry vm stop` exits 0 and leaves a domain running, within a second or so of `virsh start`. | A stop does not ask whether libvirt runs the domain unmanaged. |
 | 760 | 2 | After the store restarts while a host is off, its domains on your own network run, but are `lost` or `stopped`. A stop or an evacuation then misses them. | `mayBeReleased` takes no such domain back while its record is stale, and `confirmDomain` does not renew the record. |
 | the rest of 558 | 3 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. | |
-| 559 | 3 | Pinned vCPUs lose their shape, and a boot overrides the hook's pins. | |
 | 563 | 3 | A called-off pause is reported as no longer than its watchdog. | The source caps the figure. |
 
 ## Caused or left by a fix
@@ -21,10 +19,7 @@ Nobody has tried to fix these.
 
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
-| 694 | 1 | An evacuation boots an old image if the share refused writes, the agent was down, and the operator then pivoted to another image. | QEMU ignores a failed write to the log of images, so its mark stays last. This is the rest of bug 321. |
-| 695 | 2 | If a share that a domain's disks have left stalls, a move freezes the guest for the whole stall. If it refuses writes, the domain cannot start. | Bug 321's log of images stays there. |
 | 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. It was seen once. | A prepared copy's port is not checked again. This is the rest of bug 535. |
-| 761 | 2 | A transient domain with a local disk, once stopped, starts only with `--new-disk`. | Bug 321's fix asks for a log of images, which such a domain never has. |
 
 ## A failure on an overloaded machine
 
