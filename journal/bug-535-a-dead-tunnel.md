@@ -6,7 +6,7 @@
 
 **Fix.** Every 2 s, and before each new port, the agent brings the tunnel up, puts its program and MTU back, or makes it again. A new tunnel gets the old interface index, because that is a constant of every loaded program. Its own TAPs and the checksum link get the same care. If mending fails, as when another device has taken the UDP port, the host refuses new ports, the dry run shows that, and `/healthz` says why.
 
-**What is left** is bug 696. A copy that was prepared earlier keeps its port, so a tunnel that then breaks for good is not noticed by the drain. An independent review of this fix saw that once.
+A copy that was prepared earlier was [bug 696](bug-696-a-tunnel-breaks-after-a-preparation.md).
 
 **Cost.** A few netlink calls for each new port, and two for each TAP every 2 s. None is in a pause.
 

@@ -274,3 +274,18 @@ func TestAnAgentDoesNotForgetAMoveThatIsUnderWay(t *testing.T) {
 		t.Error("the agent has forgotten the move")
 	}
 }
+
+// Bug 696.
+func TestAPreparedCopyIsNotCommittedOnAHostWhoseTunnelHasBroken(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, sleeper())
+	move := r.prepare()
+	r.b.tunnelBroken.Store(true)
+	move.Grant(wholePath)
+	if report := r.report(move); report.Outcome != trace.Aborted {
+		t.Errorf("the move reports %+v", report)
+	}
+	r.await("the VM runs on its source", func() bool { return r.sourceGate() == fleet.Running })
+	r.b.tunnelBroken.Store(false)
+	r.moveUntilCommitted()
+}

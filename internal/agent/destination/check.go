@@ -25,7 +25,11 @@ func (m *move) startChecking(paused stream.Message) (stop func()) {
 	var checking sync.WaitGroup
 	checking.Go(func() {
 		defer cancel()
-		if err := m.transfer.check(ctx, paused); errors.Is(err, hypervisor.ErrReplaced) {
+		err := m.transfer.check(ctx, paused)
+		if err == nil {
+			err = m.vm.CheckTunnel() // a prepared copy got its port long ago
+		}
+		if errors.Is(err, hypervisor.ErrReplaced) {
 			m.inbox.Post(handover.Overdue{}) // which declines the pause, and undo starts the new hypervisor
 			m.log.Info("the hypervisor has been upgraded since the copy was staged, and is started again on the same memory")
 		} else if err != nil {

@@ -43,6 +43,19 @@ func (d *domainPorts) Watch(int) func(context.Context) fleet.Frames {
 	}
 }
 
+// CheckTunnel fails if the host could no longer carry the copy's packets. It never waits for the kernel.
+func (c *Copy) CheckTunnel() error { return checkTunnel(c.port) }
+
+func (d *domainPorts) CheckTunnel() error { return d.each(checkTunnel) }
+
+// checkTunnel passes a port that has no tunnel, as a modelled host's has not.
+func checkTunnel(port Port) error {
+	if tunnelled, is := port.(interface{ CheckTunnel() error }); is {
+		return tunnelled.CheckTunnel()
+	}
+	return nil
+}
+
 // HypervisorPid returns the pid of the process that runs the guest, or zero if there is none.
 func (c *Copy) HypervisorPid() int {
 	if kept := c.Keeper(); kept != nil {

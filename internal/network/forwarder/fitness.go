@@ -37,6 +37,9 @@ func (f *Forwarder) CheckTunnel() error {
 	return nil
 }
 
+// CheckTunnel is the Forwarder's, for a port that was made some time ago. It never waits.
+func (p *Port) CheckTunnel() error { return p.f.CheckTunnel() }
+
 // becomeFit mends the tunnel, and notes whether the host is then fit.
 func (f *Forwarder) becomeFit() *fitness {
 	f.mending.Lock()

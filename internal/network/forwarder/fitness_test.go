@@ -41,12 +41,16 @@ func TestAHostMendsWhatCarriesItsVMsPackets(t *testing.T) {
 
 func TestAHostWhoseTunnelCannotBeMendedTakesNoVM(t *testing.T) {
 	a, _, _ := newHosts(t)
+	prepared := a.stage(vm)
 	a.sh("ip link delete ferry0; ip link add rival up type vxlan external dstport 4789")
 	_, _, errTAP := a.NewTAP(vm)
-	for _, err := range []error{errTAP, a.CheckPorts([]fleet.NIC{vm}), a.CheckTunnel(), a.mend()} {
+	for _, err := range []error{errTAP, a.CheckPorts([]fleet.NIC{vm}), a.CheckTunnel(), prepared.CheckTunnel(), a.mend()} {
 		if err == nil || !strings.Contains(err.Error(), "the tunnel ferry0") {
 			t.Errorf("with another device on the tunnel's port, the host says: %v", err)
 		}
+	}
+	if mtu := a.LinkMTU(); mtu == 0 || mtu >= fleet.DefaultMTU {
+		t.Errorf("the host reports an MTU of %d, so no dry run would ask it", mtu)
 	}
 	a.sh("ip link delete rival")
 	must.Do(t, a.CheckPorts([]fleet.NIC{vm}))
