@@ -389,3 +389,17 @@ func TestADeletedVMsRestoredRecordDoesNotChooseItsTenantsNetwork(t *testing.T) {
 		t.Errorf("the new VM is on %v, and its tenant's running VM on %v", got, want)
 	}
 }
+
+// Bug 669. No agent has a copy of such a VM, so only the controllers can put its record back.
+func TestADisconnectedExternalVMIsPutBackAfterAWipe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create gateway --at r0h0 --interface eth1 --mac 02:77:00:00:00:09")
+	r.expect(0, "vm create gone --at r0h0 --interface eth2 --mac 02:77:00:00:00:0a")
+	r.expect(0, "vm delete gone")
+	before := r.record("gateway")
+	r.afterPowerCut(r.store.Wipe)
+	if r.fenceAndComplete(); !r.exists("gateway") || r.record("gateway").Spec != before.Spec || r.exists("gone") {
+		t.Errorf("after the wipe there are:\n%s", r.expect(0, "vm list"))
+	}
+}

@@ -19,7 +19,7 @@ const spareLines = 1000
 // rewriteInterval is how often a register is tried again on a disk that has failed. It is a guess.
 const rewriteInterval = 10 * time.Second
 
-// A register has the records of Ferry's guests and libvirt's domains, and of the servers behind other speakers,
+// A register has the records of all VMs, and of the servers behind other speakers,
 // as they were before the store began to recover, but for later settings. See putback.go for its use.
 type register struct {
 	log   Log
@@ -157,14 +157,12 @@ func (r *register) save(state recovery.State) {
 		lines = append(lines, line{Gone: name})
 	}
 	for i, vm := range changes.VMs {
-		if vm.Hypervisor != fleet.External {
-			lines = append(lines, line{VM: &changes.VMs[i]})
-		} else if h, _ := r.fleet.Host(vm.Host); h.ThirdParty {
-			speaker := fleet.Host{Name: h.Name, Rack: h.Rack, Addr: h.Addr, ThirdParty: true}
-			lines = append(lines, line{Speaker: &speaker}, line{VM: &changes.VMs[i]})
-		} else if !changes.All {
-			lines = append(lines, line{Gone: vm.Name}) // it may have taken a deleted VM's name
+		if vm.Hypervisor == fleet.External {
+			if h, _ := r.fleet.Host(vm.Host); h.ThirdParty {
+				lines = append(lines, line{Speaker: &fleet.Host{Name: h.Name, Rack: h.Rack, Addr: h.Addr, ThirdParty: true}})
+			}
 		}
+		lines = append(lines, line{VM: &changes.VMs[i]})
 	}
 	write := r.log.Append
 	if changes.All {

@@ -43,7 +43,7 @@ type Backup struct {
 // A Verdict is what follows from Evidence.
 type Verdict struct {
 	// PutBack has the writes that bring back the backup's VMs that no host has. A VM that Ferry boots
-	// comes back stopped. A server behind another speaker comes back as it was, after that speaker.
+	// comes back stopped. An external VM comes back as it was, and after its speaker if that is a third party.
 	PutBack  []handover.Swap
 	Speakers []fleet.Host
 
@@ -77,8 +77,9 @@ func Reconcile(e Evidence) Verdict {
 		if swap.New.Stopped && !kept.IsShutDown() && h.Down {
 			v.Interrupted = append(v.Interrupted, swap.New)
 		}
-		if isListed := func(h fleet.Host) bool { return h.Name == kept.Host }; kept.Hypervisor == fleet.External && !recorded && !slices.ContainsFunc(v.Speakers, isListed) {
-			v.Speakers = append(v.Speakers, e.Backup.Speakers[kept.Host])
+		speaker, isServer := e.speakerOf(kept)
+		if isServer && !recorded && !slices.ContainsFunc(v.Speakers, func(h fleet.Host) bool { return h.Name == kept.Host }) {
+			v.Speakers = append(v.Speakers, speaker)
 		}
 	}
 	if len(e.Routes) > 0 {
@@ -100,10 +101,20 @@ func (e Evidence) putBack(kept fleet.VM) (swap handover.Swap, needed bool) {
 	swap.Old = handover.Record{VM: found, Exists: exists, Incarnation: e.State.Incarnation}
 	if kept.Hypervisor == fleet.External {
 		swap.New = kept
-		return swap, kept.Permit.Serial > found.Permit.Serial && e.hasPlaceFor(e.Backup.Speakers[kept.Host])
+		isLater := kept.Permit.Serial > found.Permit.Serial
+		if speaker, isServer := e.speakerOf(kept); isServer {
+			return swap, isLater && e.hasPlaceFor(speaker)
+		}
+		return swap, isLater && !e.Hosts[kept.Host].ThirdParty
 	}
 	swap.New, needed = handover.PutBack(swap.Old, handover.Record{VM: kept, Exists: true}, kept.Host)
 	return swap, needed
+}
+
+// speakerOf returns the third party that a backup's VM is behind, if it is such a server.
+func (e Evidence) speakerOf(kept fleet.VM) (speaker fleet.Host, isServer bool) {
+	speaker, isServer = e.Backup.Speakers[kept.Host]
+	return speaker, isServer && kept.Hypervisor == fleet.External
 }
 
 // laterSettings returns the write that gives a record the backup's settings, if those are newer. It
