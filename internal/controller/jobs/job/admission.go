@@ -143,6 +143,12 @@ func hasSmallMTU(h *plan.Host) bool {
 	return h != nil && h.LinkMTU != 0 && h.LinkMTU < fleet.DefaultMTU+fleet.TunnelOverhead
 }
 
+// wouldBeCutOffOn reports whether a host has refused the VM, and cannot carry its packets. A copy that was prepared
+// there is of no use. Any other refusal may only be for the room that this copy has taken.
+func (t *Task) wouldBeCutOffOn(host string, v *View) bool {
+	return t.Incompatible[host] != "" && hasSmallMTU(v.Fleet[host])
+}
+
 // offers asks each task's destination. A VM that several hosts have refused is offered to many
 // more at once, or planning the job again for each of thousands would take half an hour.
 func (a *Admission) offers(unchecked []*Task, v *View) (offers []Offer) {

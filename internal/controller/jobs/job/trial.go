@@ -98,7 +98,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			t.checkProven(task, vm)
 			t.wanted = append(t.wanted, &task.Transfer)
 			takenOver[task.VM.Name] = true
-			if earlier := s.moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
+			if earlier := s.moving[task.VM.Name]; task.CanTakeOver(earlier, v) && !task.wouldBeCutOffOn(earlier.To, v) {
 				task.Transfer.TakeOver(&earlier.Transfer)
 			}
 		}
