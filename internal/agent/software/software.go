@@ -81,13 +81,13 @@ func InstalledQEMU() string {
 	return versionOf(path)
 }
 
-// QEMUOf returns the version of the QEMU that a process runs, and whether that program has since
-// been replaced on disk. The version is empty if the process is no QEMU.
+// QEMUOf returns the version of the QEMU that a process runs, and whether that program or one of its
+// libraries has since been replaced on disk. The version is empty if the process is no QEMU.
 func QEMUOf(pid int) (version string, replaced bool) {
 	program := fmt.Sprintf("/proc/%d/exe", pid)
 	path, _ := os.Readlink(program) // the process may have ended
 	version = versionOf(program)
-	return version, version != "" && strings.HasSuffix(path, " (deleted)")
+	return version, version != "" && (strings.HasSuffix(path, " (deleted)") || hasReplacedLibrary(pid))
 }
 
 // A fileID tells a program from the one that replaces it.

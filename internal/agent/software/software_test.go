@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -36,5 +37,34 @@ func TestAProcessKeepsItsVersionWhenItsProgramIsReplaced(t *testing.T) {
 	install("10.0")
 	if version, replaced := QEMUOf(process.Process.Pid); version != "7.2" || !replaced || versionOf(path) != "10.0" {
 		t.Errorf("after the upgrade to %q: %q, %v", versionOf(path), version, replaced)
+	}
+}
+
+func TestAProgramCountsAsReplacedIfOneOfItsLibrariesIs(t *testing.T) {
+	for _, askedBefore := range []bool{true, false} {
+		dir, cat := t.TempDir(), must.Get(exec.LookPath("cat"))
+		libc := regexp.MustCompile(`/\S*/libc\.so\.6`).Find(must.Get(exec.Command(cat, "/proc/self/maps").Output()))
+		install := func() {
+			must.Do(t, os.WriteFile(dir+"/new", must.Get(os.ReadFile(string(libc))), 0o755))
+			must.Do(t, os.Rename(dir+"/new", dir+"/libc.so.6"))
+		}
+		install()
+		must.Do(t, os.WriteFile(dir+"/cat", append(must.Get(os.ReadFile(cat)), "QEMU emulator version 7.2\n"...), 0o755))
+		process := exec.CommandContext(t.Context(), dir+"/cat")
+		process.Env = []string{"LD_LIBRARY_PATH=" + dir}
+		in, out := must.Get(process.StdinPipe()), must.Get(process.StdoutPipe())
+		must.Do(t, process.Start())
+		t.Cleanup(func() { _ = process.Wait() })
+		must.Get(in.Write([]byte{0}))
+		must.Get(out.Read([]byte{0})) // so it has loaded its libraries
+		if askedBefore {
+			if _, replaced := QEMUOf(process.Process.Pid); replaced {
+				t.Error("the program counts as replaced before the upgrade")
+			}
+		}
+		install()
+		if _, replaced := QEMUOf(process.Process.Pid); !replaced {
+			t.Errorf("the upgrade is not noticed (asked before it: %v)", askedBefore)
+		}
 	}
 }

@@ -1,8 +1,10 @@
 package qemu
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 )
 
@@ -28,6 +30,16 @@ func (files installation) addLibraries(maps string) {
 		}
 	}
 }
+
+// WatchLibraries returns a function that reports whether any library of a running QEMU has been replaced on disk.
+func WatchLibraries(pid int) (wasReplaced func() bool, err error) {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	files, someAreGone := installation{}, deletedLibrary.Match(maps)
+	files.addLibraries(string(maps))
+	return func() bool { return someAreGone || files.wasReplaced() }, err
+}
+
+var deletedLibrary = regexp.MustCompile(` r-xp .*\.so.* \(deleted\)\n`)
 
 func (files installation) add(path string) {
 	if info, err := os.Stat(path); err == nil && files[path] == nil {
