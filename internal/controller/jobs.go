@@ -29,7 +29,11 @@ func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*f
 		}
 		defer done()
 	}
+	mayChangeSchedule := len(req.GetOrder().Places()) > 0 && !req.Order.DryRun && t.Jobs.HasFutureWindow()
 	job, err := t.Jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
+	if err == nil && mayChangeSchedule {
+		err = t.coverSchedules(ctx)
+	}
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }
 
@@ -40,7 +44,17 @@ func (t *term) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*ferry
 		return nil, err
 	}
 	defer done()
-	return t.Registry.Undrain(ctx, req)
+	answer, err := t.Registry.Undrain(ctx, req)
+	if err == nil && t.Jobs.HasFutureWindow() {
+		err = t.coverSchedules(ctx)
+	}
+	return answer, err
+}
+
+// coverSchedules takes a checkpoint after a command that may have stopped a schedule, or put it off. A store
+// that forgets the command is then known to have forgotten something, and its schedules stay paused.
+func (t *term) coverSchedules(ctx context.Context) error {
+	return t.GiveOut(ctx, func(context.Context) error { return nil })
 }
 
 // WatchJob follows a job to its end.
@@ -51,6 +65,9 @@ func (t *term) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, strea
 // SteerJob pauses, resumes, cancels or caps a job.
 func (t *term) SteerJob(ctx context.Context, req *ferryv1.SteerJobRequest) (*ferryv1.SteerJobResponse, error) {
 	job, err := t.Jobs.Steer(ctx, req, daemon.Caller(ctx).Name)
+	if err == nil && job.GetOrder().GetAt() != nil {
+		err = t.coverSchedules(ctx)
+	}
 	return &ferryv1.SteerJobResponse{Job: job}, err
 }
 

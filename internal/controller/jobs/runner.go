@@ -62,6 +62,7 @@ type Runner struct {
 	pacer       *pacer
 	sources     *movestream.Sources
 	began       time.Time
+	incarnation string // of the store, when the term began
 
 	clockPatience time.Duration // zero if no job waits for learnTime
 
@@ -84,6 +85,7 @@ type Runner struct {
 	health    *health.Tracker // which the state uses
 	known     catalog
 	followers map[*attempt.Attempt]*follower
+	doubted   []*job.Job // the schedules that this leader has paused because the store has restarted
 }
 
 // A Reassigner gives a stopped VM to another host, and fails if its record has changed. Given no
@@ -125,6 +127,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	if err := cmp.Or(errJobs, errMaintenances, errMark, r.loadHealth(), hosts.Sync(term)); err != nil {
 		return nil, err
 	}
+	r.incarnation = hosts.Incarnation()
 	book := maintenance.Restore(maintenances, hosts.Incarnation())
 	r.state = job.NewState(book, r.health, func() string { return randomID(16) })
 	for _, record := range maintenances {
@@ -139,6 +142,9 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		}
 		// A restart of the store loses its last moments at most, so only a schedule waits after one.
 		if fromBackup || record.Scheduled() && record.Incarnation != hosts.Incarnation() {
+			if !fromBackup && !j.Paused {
+				r.doubted = append(r.doubted, j)
+			}
 			j.AwaitOperator(time.Now())
 			r.records.save(j, nil, time.Now())
 		}
@@ -264,6 +270,7 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.pacer.keepMeasuring(r.term) })
 	r.work.Go(func() { r.every(forecastInterval, func() { wait.For(r.term, r.forecast()) }) })
 	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
+	r.work.Go(r.resumeOnceIntact)
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
 	r.work.Go(func() { r.every(damageInterval, r.collectChecks) })
 	r.work.Go(func() { r.every(saveHealthInterval, r.saveHealth) })

@@ -127,6 +127,17 @@ func (j *Job) AwaitOperator(now time.Time) {
 	}
 }
 
+// AwaitOperatorNoMore undoes AwaitOperator, and reports whether it has. It leaves a job that an operator has steered since.
+func (j *Job) AwaitOperatorNoMore(now time.Time) bool {
+	n := len(j.Interventions)
+	if j.Outcome != "" || n == 0 || j.Interventions[n-1].What != pausedByRestore {
+		return false
+	}
+	j.Paused = false
+	j.noteIntervention("Ferry", "resumed", now)
+	return true
+}
+
 // Replan gives a schedule the plan of a draft that has been admitted: either its own Redraft
 // inside the window, which begins its moves, or a later order with its id. The copies that it
 // has are taken over as any preparation's are. Replan reports false, and does nothing, if an
