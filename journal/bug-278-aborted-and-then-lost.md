@@ -13,4 +13,4 @@ A job that gives up a move which is still open now says `unknown` if the source 
 
 Only the word has changed. To have `Attempt.Outcome` return `unknown` was considered, but a job waits for an unknown outcome until its deadline, which is 20 minutes by default.
 
-A move that never began, because its source did not answer, is still `aborted`, with that reason. No attempt of it remains that could revise the job.
+A move that never began, because its source did not answer, is [K24](bug-k24-aborted-with-a-silent-source.md).

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/rehearsal"
 	"github.com/tallowmere/ferry/internal/agent/software"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // findBoot returns the boot of the host with that run directory.
@@ -43,10 +44,12 @@ func (a *api) addSoftware(status *agentv1.StatusResponse) {
 	}
 }
 
-// withQEMU adds to the description of a copy the QEMU that runs it, if one does.
+// withQEMU adds to the description of a copy the QEMU that runs it, if one does, and whether its guest is booting.
 func withQEMU(described *agentv1.Copy, vm *localvm.Copy) *agentv1.Copy {
 	if vm.Spec().Hypervisor.Abilities().Machine {
 		described.Qemu, described.QemuReplaced = software.QEMUOf(vm.HypervisorPid())
+		bootedHere := fleet.Gate(described.Gate) == fleet.Running && described.Move == "" && described.Lineage == 0
+		described.Booting = bootedHere && vm.Spec().Group != "" && software.IsBooting(vm.HypervisorPid())
 	}
 	return described
 }

@@ -3126,8 +3126,10 @@ type Copy struct {
 	// move.
 	Lineage uint64 `protobuf:"varint,45,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The version of the QEMU that runs the copy, and whether that program has been replaced on disk.
-	Qemu          string `protobuf:"bytes,70,opt,name=qemu,proto3" json:"qemu,omitempty"`
-	QemuReplaced  bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
+	Qemu         string `protobuf:"bytes,70,opt,name=qemu,proto3" json:"qemu,omitempty"`
+	QemuReplaced bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
+	// The VM is in a group, was booted here a moment ago, and has yet to send a frame.
+	Booting       bool `protobuf:"varint,72,opt,name=booting,proto3" json:"booting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3270,6 +3272,13 @@ func (x *Copy) GetQemu() string {
 func (x *Copy) GetQemuReplaced() bool {
 	if x != nil {
 		return x.QemuReplaced
+	}
+	return false
+}
+
+func (x *Copy) GetBooting() bool {
+	if x != nil {
+		return x.Booting
 	}
 	return false
 }
@@ -7094,7 +7103,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xdb\x04\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xf5\x04\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -7113,7 +7122,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fmissed_write\x18\x19 \x01(\bR\vmissedWrite\x12!\n" +
 	"\alineage\x18- \x01(\x04B\a\xbaH\x042\x02(\x00R\alineage\x12)\n" +
 	"\x04qemu\x18F \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x04qemu\x12#\n" +
-	"\rqemu_replaced\x18G \x01(\bR\fqemuReplaced\"a\n" +
+	"\rqemu_replaced\x18G \x01(\bR\fqemuReplaced\x12\x18\n" +
+	"\abooting\x18H \x01(\bR\abooting\"a\n" +
 	"\aEdition\x12+\n" +
 	"\afounded\x18\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\afounded\x12)\n" +
 	"\x06number\x18\x02 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\x06number\"\x84\x01\n" +

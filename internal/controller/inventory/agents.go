@@ -281,6 +281,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		h.report.UnsettledDisks = status.UnsettledDisks
 		h.report.Software = status.Software
 		inv.noteIfEmpty(h, status)
+		inv.noteBoots(name, &h.report, ended)
 		if inv.hasVouched(h) {
 			delete(inv.inherited.Fenced, name)
 		}

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"maps"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -35,6 +36,35 @@ func (inv *Inventory) editRestarts(vm string, edit func()) {
 	for _, host := range []string{before, inv.restarts[vm], inv.vms[vm].Host} {
 		if host != "" {
 			inv.feed.noteVM(fleet.VM{Spec: fleet.Spec{Name: vm}, Host: host})
+		}
+	}
+}
+
+// noteBoots takes in which guests a host's report has as booting. The caller holds inv.mu.
+func (inv *Inventory) noteBoots(host string, report *Report, now time.Time) {
+	upBy := map[string]time.Time{}
+	for vm, at := range inv.upBy[host] { // any order
+		if left := min(at.Sub(now), servicesStartIn); left > 0 {
+			upBy[vm] = now.Add(left)
+		}
+	}
+	for _, held := range report.Copies {
+		if held.Booting {
+			upBy[held.Vm] = now.Add(fleet.LongestBoot + servicesStartIn)
+		}
+	}
+	if delete(inv.upBy, host); len(upBy) > 0 {
+		inv.upBy[host] = upBy
+	}
+}
+
+// showBoots believes a host only about its own VMs.
+func (inv *Inventory) showBoots(v *job.View, now time.Time) {
+	for host, upBy := range inv.upBy { // any order
+		for name, at := range upBy { // any order
+			if vm := inv.vms[name]; vm.Host == host && !vm.Stopped && now.Before(at) {
+				v.Booting[name] = vm.Group
+			}
 		}
 	}
 }

@@ -63,3 +63,6 @@ const (
 
 // maxFeed is how many changed VMs are worth listing for the jobs, which otherwise look at everything.
 const maxFeed = 50_000
+
+// servicesStartIn is how long after its first frame a guest is taken to be up. It is a guess.
+const servicesStartIn = 5 * time.Second

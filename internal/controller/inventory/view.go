@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
@@ -133,6 +134,7 @@ func (inv *Inventory) showHost(v *job.View, name string, watches func(host, rack
 
 func (inv *Inventory) showVMs(v *job.View, names []string, destinations map[string]string) {
 	inv.showRestarts(v)
+	inv.showBoots(v, time.Now())
 	unheard := sync.OnceValue(inv.firstUnvouched)
 	for _, name := range names {
 		if _, shown := v.VMs[name]; shown {

@@ -89,6 +89,8 @@ func (d *Driver) pursue(call context.Context, p *pursuit) error {
 		err = d.try(ctx, p)
 	}
 	switch {
+	case err == nil && p.goal.Job != "":
+		d.Fleet.Ask(ctx, p.vm.Host) // so that the VM counts as booting before it ceases to count as restarting
 	case errors.Is(err, errStillRuns) && p.errShutDown != nil:
 		err = p.errShutDown
 	case err != nil && p.told && p.goal.Running:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"os"
 	"path/filepath"
@@ -49,28 +50,30 @@ type watch struct {
 // end returns once the hypervisor has taken every frame, or when end's context ends.
 func (p *Port) Watch(hypervisor int) (end func(context.Context) fleet.Frames) {
 	w := &watch{port: p, reader: p.name, droppedBefore: p.droppedEarlier}
-	if name, found := tapOf(hypervisor); found {
+	for name := range TAPsOf(hypervisor) {
 		w.reader = name
+		break
 	}
 	isNew := p.expected.Swap(false)
 	p.f.watcher.begin(w, isNew, isNew || p.framesWait())
 	return func(ctx context.Context) fleet.Frames { return p.f.watcher.end(ctx, w) }
 }
 
-// tapOf names a TAP that a process has open.
-func tapOf(pid int) (name string, found bool) {
-	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
-	for _, path := range open {
-		if target, _ := os.Readlink(path); !strings.HasSuffix(target, "/tun") {
-			continue
-		}
-		info, _ := os.ReadFile(strings.Replace(path, "/fd/", "/fdinfo/", 1)) // the process may have ended
-		if _, rest, found := strings.Cut(string(info), "\niff:\t"); found {
-			name, _, _ = strings.Cut(rest, "\n")
-			return name, true
+// TAPsOf names the TAPs that a process has open, each once for each of its queues.
+func TAPsOf(pid int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
+		for _, path := range open {
+			if target, _ := os.Readlink(path); !strings.HasSuffix(target, "/tun") {
+				continue
+			}
+			info, _ := os.ReadFile(strings.Replace(path, "/fd/", "/fdinfo/", 1)) // the process may have ended
+			_, rest, found := strings.Cut(string(info), "\niff:\t")
+			if name, _, _ := strings.Cut(rest, "\n"); found && !yield(name) {
+				return
+			}
 		}
 	}
-	return "", false
 }
 
 func (p *Port) framesWait() bool {

@@ -120,7 +120,7 @@ func (s *State) takeIn(changes *View, now time.Time) (touched []string) {
 	if !changes.Partial {
 		s.forgetPicture()
 	}
-	s.view.Restarting = changes.Restarting
+	s.view.Restarting, s.view.Booting = changes.Restarting, changes.Booting
 	s.takeInHosts(changes, now)
 	s.reviewHealth(now)
 	for name, vm := range changes.VMs { // any order

@@ -190,7 +190,7 @@ func (s *State) reviewAttempt(task *Task, t turn) {
 	}
 	if from := t.view.Fleet[a.From]; task.State == TaskAborted && !j.Ahead && !a.HasLastWord() && from != nil && from.Silent {
 		// "Aborted" says that the VM runs on its source, which may have lost power. revise corrects this later.
-		task.SetState(TaskUnknown, "the VM has not moved, but "+a.From+" does not answer, so it is not known whether the VM still runs there")
+		task.SetState(TaskUnknown, mayHaveDiedOn(a.From))
 	}
 }
 

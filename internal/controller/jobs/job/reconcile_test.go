@@ -31,7 +31,8 @@ type story struct {
 	job   *Job
 	task  *Task
 
-	probed map[string]fleet.Rate // what probes find, by destination; without it they cannot be made
+	booting map[string]string     // see View
+	probed  map[string]fleet.Rate // what probes find, by destination; without it they cannot be made
 }
 
 func newState() *State {
@@ -74,7 +75,7 @@ func newStory(order *ferryv1.Order) *story {
 }
 
 func (s *story) view() *View {
-	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}, Restarting: map[string]string{}}
+	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}, Restarting: map[string]string{}, Booting: s.booting}
 	if to := s.hosts[s.vm.Move.To]; to != nil && to.Silent {
 		v.Destinations = map[string]attempt.Destination{"a": {Silent: true, PolledAt: s.now}}
 	}
@@ -259,7 +260,7 @@ func TestStories(t *testing.T) {
 			starts, {change: aborts}, {after: time.Second, want: "start to r1h0"}, {change: aborts}, {after: time.Second, want: "profile"},
 		}},
 		{"a move waits a while for its source", named(), []step{
-			{change: silent("r0h0")}, {after: blockedTimeout}, {after: time.Second, want: "end aborted"},
+			{change: silent("r0h0")}, {after: blockedTimeout}, {after: time.Second, want: "end unknown"},
 		}},
 		{"a drain waits for its source until its deadline", drain(), []step{
 			{change: silent("r0h0")}, {after: 59 * time.Second}, {after: time.Second, want: "end partial"},

@@ -195,6 +195,11 @@ func (s *State) restartIsInTheWay(task *Task) bool {
 			return true
 		}
 	}
+	for _, group := range s.view.Booting { // any order
+		if task.Cold && group == task.VM.Group {
+			return true
+		}
+	}
 	for name := range s.spreading[task.VM.Group] { // any order
 		if other := s.moving[name]; task.Cold && !other.Parent.Ahead && !other.Attempt.Orphaned() {
 			return true

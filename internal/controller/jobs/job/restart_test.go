@@ -29,3 +29,22 @@ func TestAVMWhoseMovesDoNotConvergeIsRestartedOnlyIfItMayBe(t *testing.T) {
 		}
 	}
 }
+
+// Bug 539.
+func TestNoVMIsRestartedWhileAnotherOfItsSpreadGroupIsBooting(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart})
+	s.vm.Hypervisor, s.vm.Group, s.vm.Policy.Spread, s.vm.MissedWrite = fleet.Standin, "db", true, true
+	s.task.VM, s.booting = s.vm.Spec, map[string]string{"b": "db", "c": "web"}
+	restarts := func() (did bool) {
+		for range 100 {
+			did = did || strings.Contains(s.turn(100*time.Millisecond), "restart")
+		}
+		return did
+	}
+	if restarts() {
+		t.Fatal("a is shut down while b is booting")
+	}
+	if delete(s.booting, "b"); !restarts() {
+		t.Error("a is not restarted once b is up")
+	}
+}

@@ -42,6 +42,9 @@ type View struct {
 	// Fleet counts the room that is reserved for each.
 	Restarting map[string]string
 
+	// Booting likewise has the group of every VM whose guest has been started, and is not yet up.
+	Booting map[string]string
+
 	// Unsure has a blocker for each host that may run VMs which the ledger does not show.
 	Unsure map[string]*ferryv1.Blocker
 
@@ -65,7 +68,7 @@ func NewView() *View {
 	return &View{
 		Fleet: plan.Fleet{}, VMs: map[string]VM{}, Destinations: map[string]attempt.Destination{}, SilentSince: map[string]time.Time{},
 		Unsure: map[string]*ferryv1.Blocker{}, Unmanaged: map[string][]*ferryv1.Blocker{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{},
-		Restarting: map[string]string{}, sealed: map[string]fleet.Hold{}, edits: map[string]HostEdit{},
+		Restarting: map[string]string{}, Booting: map[string]string{}, sealed: map[string]fleet.Hold{}, edits: map[string]HostEdit{},
 	}
 }
 

@@ -186,9 +186,19 @@ func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) 
 	if state == TaskLost {
 		timeout = lostVMTimeout
 	}
-	if t.now.Sub(task.BlockedSince) > timeout {
-		s.out.finish(task, state, reason)
+	if t.now.Sub(task.BlockedSince) <= timeout {
+		return
 	}
+	from := t.view.Fleet[task.From]
+	if neverBegan := task.Attempt == nil && task.Parent.byHand(); neverBegan && state == TaskAborted && from != nil && from.Silent && !from.CanSend() {
+		state, reason = TaskUnknown, mayHaveDiedOn(task.From)
+	}
+	s.out.finish(task, state, reason)
+}
+
+// mayHaveDiedOn is why a task is unknown, where "aborted" would say that its VM runs.
+func mayHaveDiedOn(source string) string {
+	return "the VM has not moved, but " + source + " does not answer, so it is not known whether the VM still runs there"
 }
 
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.

@@ -1,0 +1,37 @@
+package inventory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Bug 539.
+func TestAGuestIsBootingUntilAWhileAfterItsFirstFrame(t *testing.T) {
+	inv, now := new(Inventory), time.Unix(1e9, 0)
+	inv.upBy = map[string]map[string]time.Time{}
+	inv.vms = map[string]fleet.VM{"db-0": {Spec: fleet.Spec{Group: "db"}, Host: "r0h0"}}
+	for i, step := range []struct {
+		after      time.Duration
+		host       string
+		says, want bool
+	}{
+		{0, "a liar", true, false},
+		{0, "r0h0", true, true},
+		{20 * time.Second, "r0h0", false, true},
+		{servicesStartIn / 2, "r0h0", false, true},
+		{servicesStartIn / 2, "r0h0", false, false},
+		{0, "r0h0", true, true},
+		{2 * fleet.LongestBoot, "another host", false, false},
+	} {
+		now = now.Add(step.after)
+		inv.noteBoots(step.host, &Report{Copies: []*agentv1.Copy{{Vm: "db-0", Booting: step.says}}}, now)
+		v := job.NewView()
+		if inv.showBoots(v, now); (v.Booting["db-0"] == "db") != step.want {
+			t.Errorf("after step %d, the view has %v", i, v.Booting)
+		}
+	}
+}
