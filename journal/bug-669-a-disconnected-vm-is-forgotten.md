@@ -9,4 +9,6 @@ Keeping the record on its host was not tried: that puts a VM back as stopped, wh
 
 **What it costs.** A line in each controller's register for each external VM. That was not measured on a large fleet. The VM is still forgotten if every register is lost with the store.
 
-**The test** is `TestADisconnectedExternalVMOutlastsAWipeUnlessItWasDeleted`, which failed without the fix. It covers a wipe, and not a restore.
+**A false alarm.** The fix was first held back because the command's tests did not finish. No test hangs with it. On four loaded cores, 301 of them had passed after 400 s, and none that was left had run for over 6 s. With 16 at once and no limit, all passed.
+
+**The tests** are `TestADisconnectedExternalVMIsPutBackAfterAWipe` and `TestADisconnectedExternalVMOutlastsAWipeUnlessItWasDeleted`, which failed without the fix. It covers a wipe, and not a restore.

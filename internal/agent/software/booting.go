@@ -17,14 +17,11 @@ const clockTick = 10 * time.Millisecond
 // IsBooting reports whether the guest that a QEMU has booted has yet to send a frame. A guest whose frames
 // pass through no TAP is taken to need fleet.LongestBoot.
 func IsBooting(pid int) bool {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return false // it has ended
-	}
-	stat, err := process.Stat()
-	if err != nil || uptime.Now()-time.Duration(stat.Starttime)*clockTick > fleet.LongestBoot {
+	start := findProcess(pid).start
+	if start == 0 || uptime.Now()-time.Duration(start)*clockTick > fleet.LongestBoot {
 		return false
 	}
-	devices, _ := process.NetDev() // without which no frame is known to have been sent
+	host, _ := procfs.NewDefaultFS() // no agent runs without /proc
+	devices, _ := host.NetDev()      // QEMU's own view will not do: it may have an empty network namespace
 	return !slices.ContainsFunc(slices.Collect(forwarder.TAPsOf(pid)), func(tap string) bool { return devices[tap].RxPackets > 0 })
 }
