@@ -530,6 +530,13 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 686: a rollout without a command calls a rack of the control plane safe while another is off](bug-686-a-second-rack-of-the-control-plane.md) | Fixed. |
 | [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
+| [Bug 539: a restarted spread group is down all at once](bug-539-a-spread-group-boots-together.md) | Fixed. |
+| [Bug 669: a wipe or restore forgets a disconnected external VM](bug-669-a-disconnected-vm-is-forgotten.md) | Fixed. |
+| [The rest of bug 671: a host that is declared down is removed while it runs a VM](bug-671-a-host-that-is-down-but-answers.md) | Fixed. |
+| [Bug 696: a prepared drain moves VMs to a host whose tunnel has since broken](bug-696-a-tunnel-breaks-after-a-preparation.md) | Fixed. |
+| [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
+| [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
+| [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
 | [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Fixed. |
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 | [Bug 564: a guest that powers off beside a full disk is `lost`](bug-564-a-shutdown-on-a-full-disk.md) | Fixed. |

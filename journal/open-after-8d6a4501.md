@@ -7,8 +7,6 @@ Independent reviews repeated each beside a control, unless its row says otherwis
 
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
-| 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. | Nobody keeps its record. [A fix](unmerged-669.patch) passed its own test, but the command's tests did not finish with it. |
-| 539 | 2 | A drain restarts the next VM of a spread group while the last one is still booting, so all can be down at once. | A restart counts as over once its guest has started. |
 | 760 | 2 | After the store restarts while a host is off, its domains on your own network run, but are `lost` or `stopped`. A stop or an evacuation then misses them. | `mayBeReleased` takes no such domain back while its record is stale, and `confirmDomain` does not renew the record. |
 | the rest of 558 | 3 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. | |
 | 563 | 3 | A called-off pause is reported as no longer than its watchdog. | The source caps the figure. |
@@ -19,7 +17,6 @@ Nobody has tried to fix these.
 
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
-| 696 | 2 | A prepared drain moves VMs to a host whose tunnel has since become impossible to mend. It was seen once. | A prepared copy's port is not checked again. This is the rest of bug 535. |
 
 ## A failure on an overloaded machine
 
@@ -31,7 +28,6 @@ It failed once while the gate shared its cores with other labs, and passed in th
 
 - An agent that answers a fence's poll, and misses the next, may be fenced with no probe.
 - After a restart of the store, a host that is passed over may not be sent the route of a VM whose new host is silent.
-- `host remove` does not check a host that is declared down, but answers.
 - A router's interface that has configured an IPv6 address by itself may be refused after its host reboots.
 - A firewall that rejects probes may make a dead host impossible to fence.
 - Admission ignores the limits of memory cgroups.
