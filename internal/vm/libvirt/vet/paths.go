@@ -48,10 +48,25 @@ func (r Rules) Disk(host Host, path string, readOnly bool) error {
 
 func (c *checker) image(path string, readOnly bool) error {
 	err := c.guestFile(path)
-	if err != nil && readOnly && c.firmware(path) == nil {
+	if err != nil && readOnly && (c.firmware(path) == nil || c.isRelativeBase(path)) {
 		return nil
 	}
 	return err
+}
+
+// isRelativeBase accepts the name that libvirt gives to a backing file such as ../bases/a.raw. The ".." must
+// leave a directory that holds guests' files and is no link, or else a stranger could choose where it leads.
+func (c *checker) isRelativeBase(path string) bool {
+	dir, rest, found := strings.Cut(path, "/../")
+	holdsCopy := slices.ContainsFunc(c.GuestDirs, func(copied string) bool { return filepath.Dir(copied) == dir })
+	if !found || !holdsCopy && c.guestFile(dir) != nil {
+		return false
+	}
+	dir = filepath.Clean(dir)
+	target, errTarget := c.locate(dir)
+	parent, errParent := c.locate(filepath.Dir(dir))
+	path = filepath.Dir(dir) + "/" + rest
+	return errTarget == nil && errParent == nil && filepath.Dir(target) == parent && (c.guestFile(path) == nil || c.isRelativeBase(path))
 }
 
 func (c *checker) guestFile(path string) error { return c.within(path, c.guestDirs()...) }
