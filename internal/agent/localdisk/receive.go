@@ -300,7 +300,7 @@ func (a *arrival) writeOut() error {
 		if !a.fills(f.File) {
 			continue
 		}
-		if err := cmp.Or(unix.SyncFileRange(f.fd(), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), f.dropCache()); err != nil {
+		if err := cmp.Or(a.keepReservation(f), unix.SyncFileRange(f.fd(), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), f.dropCache()); err != nil {
 			return fmt.Errorf("write %s on the destination: %w", f.Path, err)
 		}
 	}
@@ -363,3 +363,19 @@ func (a *arrival) flush() error {
 }
 
 func (f openFile) syncWithName() error { return cmp.Or(f.Sync(), durable.SyncDirOf(f.Path)) }
+
+// keepReservation allocates the holes of a disk that has none on its source, so that a full drive cannot
+// fail its guest's writes. The move has counted that room.
+func (a *arrival) keepReservation(f openFile) error {
+	lacks := f.Size - allocated(f.hiddenPath())
+	if f.ReadOnly || f.Allocated < f.Size || lacks <= 0 {
+		return nil
+	}
+	return a.whileFilling(func() error {
+		free, err := freeBeside(f.File)
+		if err = cmp.Or(err, a.strangers.check()); err == nil && free >= lacks {
+			_ = unix.Fallocate(f.fd(), unix.FALLOC_FL_KEEP_SIZE, 0, int64(f.Size)) // some file systems reserve nothing
+		}
+		return err
+	})
+}

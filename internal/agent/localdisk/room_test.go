@@ -76,3 +76,20 @@ func TestADryRunRefusesFilesThatNoCopyCanHold(t *testing.T) {
 	set := Set{VM: "db", Files: []File{{Path: b.at("one"), Size: 9 << 40}, {Path: b.at("two"), Size: 9 << 40}}}
 	wantError(t, b.CheckRoom(set), "16TiB")
 }
+
+func TestOnlyAPreallocatedDiskArrivesWithItsRoomReserved(t *testing.T) {
+	for _, reserved := range []fleet.Bytes{2 * fleet.MiB, 16 * fleet.MiB} {
+		a, b, _ := withDisk(t, fleet.MiB)
+		g := &runningGuest{file: must.Get(os.OpenFile(a.at("disk"), os.O_WRONLY, 0))}
+		defer g.file.Close()
+		must.Do(t, g.file.Truncate(int64(16*fleet.MiB)))
+		must.Do(t, unix.Fallocate(int(g.file.Fd()), 0, 0, int64(reserved)))
+		o := must.Get(a.Begin(t.Context(), a.set("disk"), b.orderTo(), 0))
+		defer o.End(false)
+		must.Do(t, o.Copy(t.Context()))
+		must.Do(t, o.Follow(t.Context(), KeepersLog(g.takeWrites)))
+		if has := allocated(disk.HiddenPath(b.at("disk"))); (has >= 16*fleet.MiB) != (reserved == 16*fleet.MiB) {
+			t.Errorf("a disk that had %v of its 16MiB has %v on its destination", reserved, has)
+		}
+	}
+}
