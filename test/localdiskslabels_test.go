@@ -41,15 +41,7 @@ func TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn(t *testing.T) {
 	from := "r1h0"
 	for _, to := range []string{"r0h0", "r2h0", "r1h0"} { // whose labels are spare, missing and live
 		stop(from)
-		definition := filepath.Join(t.TempDir(), "db.xml")
-		must.Do(t, os.WriteFile(definition, []byte(must.Get(l.virshOn(from, "dumpxml", "--inactive", "db-0"))), 0o600))
-		must.Do(t, exec.Command("cp", "-a", l.onDrive(from, "db-0.raw"), l.onDrive(to, "db-0.raw")).Run())
-		l.eventually("libvirt starts the domain on "+to, func() bool {
-			_, _ = l.virshOn(to, "define", definition) // or else it does not start
-			_, err := l.virshOn(to, "start", "db-0")
-			return err == nil
-		})
-		l.eventuallyRuns("vm", "adopt", "db-0", "--at", to)
+		l.carryByHand(from, to)
 		stop(to)
 		l.eventuallyRuns("vm", "start", "db-0")
 		if vm := l.vm("db-0"); vm.Host != to {
@@ -59,6 +51,34 @@ func TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn(t *testing.T) {
 			t.Fatalf("after a restore, the label %+v of %s would not prevail over %+v", ours, to, theirs)
 		}
 		from = to
+	}
+}
+
+// carryByHand copies db-0, which is shut off, to another host, and starts and adopts it there.
+func (l *lab) carryByHand(from, to string) {
+	definition := filepath.Join(l.t.TempDir(), "db.xml")
+	must.Do(l.t, os.WriteFile(definition, []byte(must.Get(l.virshOn(from, "dumpxml", "--inactive", "db-0"))), 0o600))
+	must.Do(l.t, exec.Command("cp", "-a", l.onDrive(from, "db-0.raw"), l.onDrive(to, "db-0.raw")).Run())
+	l.eventually("libvirt starts the domain on "+to, func() bool {
+		_, _ = l.virshOn(to, "define", definition) // or else it does not start
+		_, err := l.virshOn(to, "start", "db-0")
+		return err == nil
+	})
+	l.eventuallyRuns("vm", "adopt", "db-0", "--at", to)
+}
+
+func TestADomainThatIsAdoptedAnewOutranksTheDiskThatItHasLeft(t *testing.T) {
+	l := newLab(t, strings.Replace(fleetWithLocalDisk("libvirt"), "racks: 2", "racks: 3", 1)).up()
+	uuid := l.editDomain("r0h0", func(*libvirtxml.Domain) {}).UUID
+	l.shutOffDomain("r0h0")
+	l.ferry("drain", "r2")
+	l.ferry("drain", "r0")
+	l.ferry("undrain", "r2")
+	l.awaitLabelOf(uuid, "r1h0", "live")
+	l.ferry("vm", "release", "db-0")
+	l.carryByHand("r1h0", "r2h0")
+	if ours, theirs := l.labelOn("r2h0", uuid), l.labelOn("r1h0", uuid); !ours.Outdates(theirs) {
+		t.Errorf("after a restart of the store, the label %+v would not prevail over the old %+v", ours, theirs)
 	}
 }
 

@@ -72,13 +72,16 @@ func (c *Creator) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomainsReq
 		return nil, err
 	}
 	response := &ferryv1.AdoptDomainsResponse{Failures: map[string]string{}}
+	var adopted []fleet.VM
 	for i, domain := range found {
 		if vm, _ := c.Fleet.VM(domain.Name); failures[i] == nil {
+			adopted = append(adopted, vm)
 			response.Vms = append(response.Vms, c.DescribeVM(vm))
 		} else {
 			response.Failures[domain.Name] = outcome.MessageOf(failures[i])
 		}
 	}
+	c.power.Disks.OutrankOldCopies(ctx, adopted)
 	return response, nil
 }
 

@@ -1,0 +1,48 @@
+package diskmove
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// OutrankOldCopies is for domains that have just been adopted. A domain that was released and carried away by
+// hand has left a live label behind, which the next census would take for that of a newer copy.
+func (m *Mover) OutrankOldCopies(ctx context.Context, domains []fleet.VM) {
+	if len(domains) == 0 {
+		return
+	}
+	hostOf := map[string]string{}
+	for _, vm := range domains {
+		hostOf[vm.DisksID()] = vm.Host
+	}
+	var elsewhere sync.Map // by ID
+	hosts := m.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() && h.Report.Answered() })
+	listing, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	for some := range slices.Chunk(hosts, censusBatch) {
+		wait.Do(some, func(h inventory.Host) {
+			// A label that is missed here can only get a boot refused.
+			listed, _ := call(listing, m, h.Name, censusTimeout, agentv1.AgentServiceClient.ListDisks, &agentv1.ListDisksRequest{})
+			for _, found := range listed.GetDisks() {
+				if host, adopted := hostOf[found.Id]; adopted && host != h.Name {
+					elsewhere.Store(found.Id, true)
+				}
+			}
+		})
+	}
+	for _, vm := range domains {
+		if _, found := elsewhere.Load(vm.DisksID()); !found {
+			continue
+		}
+		if err := m.Outrank(ctx, vm, vm.Host); err != nil {
+			slog.Warn("cannot label the local disks of an adopted domain as newer than another host's copy", "vm", vm.Name, "error", err)
+		}
+	}
+}
