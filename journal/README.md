@@ -553,6 +553,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
+| [The leads of two reviews of local disks](leads-on-local-disks.md) | Two are fixed, and three refusals are open. |
 | [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed. |
 | [Bug 763: an overlay on a shared base cannot leave an older host](bug-763-a-shared-base-in-an-upgrade.md) | Fixed. |
 | [Bug 764: a template leaves a linked clone of the other kind](bug-764-a-template-leaves-its-clone.md) | Fixed. |
@@ -563,6 +564,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 695: the log of images ties a domain to a share that it has left](bug-695-a-log-on-a-share-that-was-left.md) | Fixed. |
 | [Bug 697: `ferry vm stop` misses a domain that libvirt has just started](bug-697-a-stop-misses-a-domain.md) | Fixed. |
 | [Bug 761: a stopped transient domain with a local disk cannot start](bug-761-a-transient-domain-cannot-start.md) | Fixed. |
+| [Bug 774: a stalled share with only a CD stops a guest](bug-774-a-stalled-cd.md) | Fixed. |
 | [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |
 | [Bug 780: a move hook changes the hardware of a domain's next boot](bug-780-a-hook-changes-the-hardware.md) | Fixed. |
 | [Bug 781: a control plane in adopted domains does not come back](bug-781-a-domain-that-runs-the-store.md) | Narrowed. |

@@ -17,6 +17,7 @@ needs no census, because its host has claimed the record.
 | --- | --- |
 | Wait only if the store is known to have forgotten something. | Considered. If everything but one host is restored, the rest cannot tell that from a power cut. |
 | Ask every host at each boot. | Considered. After a power cut that is hosts times VMs calls, and a host that fails a month later would hold VMs up. |
+| Trust an agent that has run without a break since it last held the disk. | Considered, and not built. It would spare the wait when only the store restarts. It cannot see a domain that was adopted elsewhere while its host was cut off, but may be safe for Ferry's own guests. |
 | **One census for each incarnation, kept in the ledger** | Chosen. The price: if a host does not come back from a power cut of the whole control plane, an operator must name it once, in `ferry recover --lose-writes`. |
 
 A copy that boots without some host's answer takes a new epoch from the clock, so that it outdates whatever that host comes back with.
