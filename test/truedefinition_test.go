@@ -112,3 +112,21 @@ func TestADeadHostHoldsUpNoDomainAfterTheStoreRestarts(t *testing.T) {
 	l.eventuallyRuns("vm", "start", "db", "--at", here.name)
 	here.awaitTicks("db")
 }
+
+// Bug 760. The domain is on no tenant's network.
+func TestADomainIsTakenBackIfTheStoreHasRestartedWhileItsHostWasOff(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	here.powerOff()
+	l.restartThreeMembers(func(string) {})
+	here.startLibvirt()
+	here.daemon("agent", here.agent...)
+	l.eventuallySays("vm list db", "running")
+	l.expect(0, "vm stop db --force")
+
+	here.sh("virsh start db")
+	l.expect(0, "vm stop db --force") // bug 697
+	if state := here.state("db"); !strings.HasPrefix(state, "shut off") {
+		t.Errorf("after its stop, the domain is %s", state)
+	}
+}

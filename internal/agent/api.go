@@ -190,7 +190,10 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		status.Leftovers = append(status.Leftovers, &agentv1.Leftover{Name: leftover.Name, Uuid: leftover.UUID, Ending: leftover.Ending, Hook: leftover.Hook})
 	}
 	for _, domain := range unmanaged {
-		status.Unmanaged = append(status.Unmanaged, &agentv1.UnmanagedDomain{Name: domain.Name, Uuid: domain.UUID, Joined: a.domains.Markers.IsJoined(domain.UUID)})
+		adoption, adopted := a.domains.Adoptions().Find(domain.UUID)
+		status.Unmanaged = append(status.Unmanaged, &agentv1.UnmanagedDomain{
+			Name: domain.Name, Uuid: domain.UUID, Joined: a.domains.Markers.IsJoined(domain.UUID), Adopted: adopted && !adoption.Arriving,
+		})
 	}
 	return reply(status, nil)
 }

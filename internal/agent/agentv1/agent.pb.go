@@ -2304,7 +2304,9 @@ type UnmanagedDomain struct {
 	Uuid string `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// The domain's interfaces are on tenants' networks, so the host keeps them off their bridges.
 	// This lasts from an adoption with --join until the domain is released.
-	Joined        bool `protobuf:"varint,3,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined bool `protobuf:"varint,3,opt,name=joined,proto3" json:"joined,omitempty"`
+	// The host has the domain as adopted, and has heard of no release.
+	Adopted       bool `protobuf:"varint,4,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2356,6 +2358,13 @@ func (x *UnmanagedDomain) GetUuid() string {
 func (x *UnmanagedDomain) GetJoined() bool {
 	if x != nil {
 		return x.Joined
+	}
+	return false
+}
+
+func (x *UnmanagedDomain) GetAdopted() bool {
+	if x != nil {
+		return x.Adopted
 	}
 	return false
 }
@@ -7018,11 +7027,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x03mac\x18\x01 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\x12 \n" +
 	"\x06bridge\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x06bridge\x12 \n" +
 	"\x03ips\x18\x03 \x03(\tB\x0e\xbaH\v\x92\x01\b\x10\x10\"\x04r\x02x\x01R\x03ips\x12$\n" +
-	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"u\n" +
+	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"\x8f\x01\n" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
-	"\x06joined\x18\x03 \x01(\bR\x06joined\"\x8c\x01\n" +
+	"\x06joined\x18\x03 \x01(\bR\x06joined\x12\x18\n" +
+	"\aadopted\x18\x04 \x01(\bR\aadopted\"\x8c\x01\n" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +

@@ -62,7 +62,7 @@ func (inv *Inventory) Strayed(host string) (vms []fleet.VM) {
 // mayBeReleased is for a domain that has a record. If that is from before the store began again, the store may
 // have lost a release, after which a host runs the domain just as it does one that libvirt has started again.
 func (inv *Inventory) mayBeReleased(domain *agentv1.UnmanagedDomain) bool {
-	return inv.stale[domain.Name] && !domain.Joined
+	return inv.stale[domain.Name] && !domain.Joined && !domain.Adopted
 }
 
 // HasRestarted reports whether Ferry may take the domain back with no order.
