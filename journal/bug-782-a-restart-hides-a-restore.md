@@ -6,7 +6,7 @@
 
 **Cause.** The guard asked whether the present incarnation had begun from a restore.
 
-**Fix.** The state of the recovery lists the incarnations since the last that forgot, and the guard asks whether the VM's record is older than those. So does an evacuation that was cut short.
+**Fix.** The state of the recovery lists the incarnations since the last that forgot, and the guard asks whether the VM's record is older than those. So do an evacuation that was cut short, and a goal that a new leader finds.
 Asking whether the store had ever forgotten would have needed `--lose-state` after every later power cut of the site.
 
 **Cost.** A list of at most 32 incarnations in one document.

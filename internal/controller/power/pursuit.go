@@ -227,8 +227,8 @@ func (d *Driver) keepToDisks(ctx context.Context, p *pursuit) error {
 func (d *Driver) observe(ctx context.Context, p *pursuit) (err error) {
 	p.vm, err = d.CurrentVM(ctx, p.goal.VM)
 	p.before = p.vm
-	switch state := d.Fleet.Recovery(); {
-	case p.resumed && state.Forgot && p.goal.Incarnation != state.Incarnation:
+	switch {
+	case p.resumed && d.Fleet.Recovery().ForgotSince(p.goal.Incarnation):
 		return errFromBackup
 	case err == nil && p.begun && p.vm.MAC != p.goal.MAC:
 		return errCalledOff
