@@ -563,6 +563,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 694: an evacuation trusts a log that QEMU could not write](bug-694-a-log-that-cannot-be-written.md) | Open, in part. |
 | [Bug 695: the log of images ties a domain to a share that it has left](bug-695-a-log-on-a-share-that-was-left.md) | Fixed. |
 | [Bug 697: `ferry vm stop` misses a domain that libvirt has just started](bug-697-a-stop-misses-a-domain.md) | Fixed. |
+| [Bug 760: after a restart of the store, a running domain stays `lost` or `stopped`](bug-760-a-running-domain-stays-lost.md) | Fixed. |
 | [Bug 761: a stopped transient domain with a local disk cannot start](bug-761-a-transient-domain-cannot-start.md) | Fixed. |
 | [Bug 774: a stalled share with only a CD stops a guest](bug-774-a-stalled-cd.md) | Fixed. |
 | [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |

@@ -9,4 +9,4 @@ It is refused if that does not happen, if the domain has an edited interface, or
 
 **Cost.** One more poll of the host for each domain that is stopped.
 
-**Tests.** `cli.TestAStopMissesNoDomainThatLibvirtHasStarted` failed without the fix.
+**Tests.** `cli.TestAStopMissesNoDomainThatLibvirtHasStarted` failed without the fix. `TestADomainIsTakenBackIfTheStoreHasRestartedWhileItsHostWasOff` has the case with libvirt.

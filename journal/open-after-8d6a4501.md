@@ -7,7 +7,6 @@ Independent reviews repeated each beside a control, unless its row says otherwis
 
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
-| 760 | 2 | After the store restarts while a host is off, its domains on your own network run, but are `lost` or `stopped`. A stop or an evacuation then misses them. | `mayBeReleased` takes no such domain back while its record is stale, and `confirmDomain` does not renew the record. |
 | the rest of 558 | 3 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. | |
 | 563 | 3 | A called-off pause is reported as no longer than its watchdog. | The source caps the figure. |
 
