@@ -18,7 +18,13 @@ import (
 )
 
 // removeHidden is the only place where a disk is deleted. The caller holds a label that allows it.
+// A copy to which an operator has linked the real name stays, under that name.
 func removeHidden(set Set) error {
+	for _, f := range set.hidden() {
+		if err := disk.KeepRealName(f.Path); err != nil {
+			return err
+		}
+	}
 	err := set.checkNotInUse()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package localdisk
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -26,6 +27,8 @@ func (h *Host) Supersede(running Set, epoch uint64) error {
 			return err
 		case label.AwaitsPeer():
 			return fmt.Errorf("the copy of the disks of %s on this host is %v", running.VM, label)
+		case !label.MayBoot():
+			known.Set = known.sparing(running)
 		}
 		if epoch = max(epoch, label.Epoch+1); !label.Drop().MayDelete() {
 			err = h.setAside(known.Set, label)
@@ -49,6 +52,18 @@ func (h *Host) Supersede(running Set, epoch uint64) error {
 		_, err = h.Outrank(running, epoch)
 	}
 	return err
+}
+
+// sparing marks as read-only, and so as not Ferry's to rename or delete, each file whose hidden copy
+// a domain reaches by some other name than the real one.
+func (s Set) sparing(running Set) Set {
+	s.Files = slices.Clone(s.Files)
+	for i, f := range s.Files {
+		if slices.ContainsFunc(running.Files, func(used File) bool { return used.Path != f.Path && disk.LeadsToCopy(used.Path, f.Path) }) {
+			s.Files[i].ReadOnly = true
+		}
+	}
+	return s
 }
 
 // setAside renames the hidden copies that only an operator may delete, and that no label will cover.

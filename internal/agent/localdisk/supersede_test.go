@@ -91,3 +91,42 @@ func TestALogThatCannotBeEndedIsTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Bug 772.
+func TestASpareTakesThePlaceOfASymbolicLinkToIt(t *testing.T) {
+	a, b, contents := withSpare(t, true)
+	must.Do(t, os.Symlink(hiddenDisk, a.at("disk")))
+	b.write("disk", randomBytes(fleet.MiB))
+	wantError(t, b.trip("disk").run(), "another file is at")
+	if must.Do(t, a.tendUseless()); !bytes.Equal(a.read("disk"), contents) {
+		t.Error("the operator's name no longer leads to the disk")
+	}
+}
+
+// Bug 772.
+func TestASpareThatADomainRunsOnBecomesItsTrueDisk(t *testing.T) {
+	for _, name := range []string{"disk", "another", hiddenDisk} {
+		t.Run(name, func(t *testing.T) {
+			a, b, contents := withSpare(t, true)
+			if name != hiddenDisk {
+				must.Do(t, os.Symlink(hiddenDisk, a.at(name)))
+			}
+			qemu := must.Get(os.Open(a.at(name)))
+			defer qemu.Close()
+			must.Do(t, disk.LockAlone(qemu))
+			running := a.set("disk")
+			running.Files, running.Linked = []File{{Path: a.at(name)}}, true
+			must.Do(t, a.Supersede(running, 100))
+			must.Do(t, inTurn(qemu.Close, a.tendUseless))
+
+			a.reboot(0)
+			ours, _ := a.Find("disk")
+			if theirs := must.Get(b.Show(b.set("disk"))); !ours.Label.MayBoot() || !ours.Label.Outdates(theirs) {
+				t.Errorf("the disk that the domain runs on is %+v, and the other %+v", ours.Label, theirs)
+			}
+			if !bytes.Equal(a.read(name), contents) {
+				t.Error("the domain's disk is gone")
+			}
+		})
+	}
+}

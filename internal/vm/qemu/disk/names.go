@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // libvirt's QEMU opens a disk by its real name, on both hosts of a move and again in the pause. So
@@ -45,8 +47,24 @@ func Reveal(path string) error {
 // Conceal leaves a file that has both names only its hidden one. It does nothing to any other file.
 func Conceal(path string) error { return dropName(path, path) }
 
-// KeepRealName is the opposite of Conceal.
-func KeepRealName(path string) error { return dropName(path, HiddenPath(path)) }
+// KeepRealName is the opposite of Conceal. If the real name is an operator's symbolic link to the hidden
+// copy, the copy takes the link's place.
+func KeepRealName(path string) error {
+	if !LeadsToCopy(path, path) {
+		return dropName(path, HiddenPath(path))
+	}
+	if err := os.Rename(HiddenPath(path), path); err != nil {
+		return err
+	}
+	return durable.SyncDirOf(path)
+}
+
+// LeadsToCopy reports whether a name depends on the hidden name of the disk at a path. A hard link does not.
+func LeadsToCopy(name, path string) bool {
+	target, errTarget := filepath.EvalSymlinks(name)
+	dir, errDir := filepath.EvalSymlinks(filepath.Dir(path))
+	return errTarget == nil && errDir == nil && target == HiddenPath(filepath.Join(dir, filepath.Base(path)))
+}
 
 // dropName locks the directory, so that an agent and a keeper cannot each remove one of the names.
 func dropName(path, name string) error {
