@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +13,7 @@ import (
 )
 
 // This file keeps one rule: the disks on which a VM runs, outside a move, have a live label or none.
+// A label goes by the ID of its disks, since a domain may have been renamed.
 
 // labelsInterval is how often a label that breaks the rule is tried again. It is a guess.
 const labelsInterval = 2 * time.Second
@@ -22,9 +22,13 @@ const labelsInterval = 2 * time.Second
 // domains that have come back without Ferry's copying, until ctx ends.
 func (a *api) tendLabels(ctx context.Context, agreed <-chan struct{}) {
 	for {
+		byDisks := map[string]*localvm.Copy{}
+		for _, vm := range a.vms.All() {
+			byDisks[vm.Spec().DisksID()] = vm
+		}
 		for _, known := range a.disks.Known() {
-			vm, _ := a.vms.Find(known.VM)
-			if vm == nil || vm.Spec().DisksID() != known.ID || vm.State().Gate != fleet.Running || vm.State().Leaving.ID != "" {
+			vm := byDisks[known.ID]
+			if vm == nil || vm.State().Gate != fleet.Running || vm.State().Leaving.ID != "" {
 				continue
 			}
 			if err := a.tendLabel(ctx, vm, known); err != nil && ctx.Err() == nil {
@@ -77,7 +81,7 @@ func firstEpoch(vm fleet.VM) uint64 { return uint64(vm.Permit.Serial) }
 
 // startUnderLabel boots or adopts a VM by start. A domain's disks then supersede the label that the host has for them.
 func (a *api) startUnderLabel(ctx context.Context, name string, start func() error) error {
-	if !slices.ContainsFunc(a.disks.Known(), func(known localdisk.Labelled) bool { return known.VM == name }) {
+	if len(a.disks.Known()) == 0 {
 		return start()
 	}
 	record, err := a.records.Read(ctx, name)
