@@ -168,6 +168,9 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
 		return err
 	}
+	if err := daemon.ForgetMissingMemory(marker.Domain()); err != nil {
+		return err
+	}
 	if err := daemon.SetAutostart(marker.Domain(), libvirt.Autostart{Always: marker.ReplacedAutostart, Once: marker.ReplacedAutostartOnce}); err != nil {
 		return err
 	}

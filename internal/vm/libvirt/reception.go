@@ -128,8 +128,8 @@ func checkNoSavedMemory(offer Offer) error {
 		return err
 	}
 	path := savedMemories + filepath.Base(definition.xml.Name) + ".save"
-	info, err := os.Lstat(path)
-	if errors.Is(err, os.ErrNotExist) || err == nil && info.IsDir() { // see ForbidStarts
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && info.IsDir() { // see starts.go
 		return nil
 	}
 	return cmp.Or(err, fmt.Errorf("it has saved memory of %s, which its next start would restore over newer disks; delete %s", definition.xml.Name, path))
