@@ -172,3 +172,8 @@ At first we read only the last failure, and suspected the planner.
 
 The parent test lacked `t.Parallel`, so its rows ran together and by themselves, ten at a time. Most fill a GiB as they boot, and another on the destinations. The test machine is a VM that gives
 free pages back to its host, so each first touch is a fault there. That is the likely cause; it was not shown by an experiment. Now the rows mix with the other labs, and a lab reserves seven cores for each GiB that it fills.
+
+## Old backups that were counted too soon
+
+The unit tests ran with all their processes frozen for 0.1 to 0.8 s, every one to four seconds. `TestAContinuousBackupOutlastsAWipeAndRestoresTheLatestRecords` counted the old backups as soon as the new one could be read,
+but they are removed only after that. It now waits for the same count.

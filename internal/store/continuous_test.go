@@ -73,9 +73,14 @@ func TestAContinuousBackupOutlastsAWipeAndRestoresTheLatestRecords(t *testing.T)
 	s.Wipe()
 	must.Do(t, client.PutDocument(ctx, "jobs/d", []byte("3")))
 	await("d=3")
-	if files := must.Get(filepath.Glob(filepath.Join(dir, "*.backup"))); len(files) != 5 {
-		t.Errorf("the backups are %v", files)
-	}
+	pruning, cancel := context.WithTimeout(ctx, time.Minute) // old files go only once the new one is durable
+	defer cancel()
+	must.Do(t, wait.Until(pruning, func() error {
+		if files := must.Get(filepath.Glob(filepath.Join(dir, "*.backup"))); len(files) != 5 {
+			return fmt.Errorf("the backups are %v", files)
+		}
+		return nil
+	}))
 	s.Restore(must.Get(os.ReadFile(path)))
 	if jobs := must.Get(client.Documents(ctx, "jobs/")); fmt.Sprintf("%s", jobs) != "[{jobs/b 2} {jobs/c 2}]" {
 		t.Errorf("the restored store has %s", jobs)
