@@ -47,6 +47,7 @@ type Placement struct {
 	// Plan sets these.
 	blockers      map[*plan.Transfer]plan.Blocker
 	extra         []*plan.Transfer
+	tooHotForAll  map[string]bool // by VM: even for the hosts and paths that are failing now
 	usesUnhealthy bool
 }
 
@@ -58,6 +59,7 @@ type placedTask struct {
 	was        whereabouts
 	unsuitable map[string]string
 	failedAt   []string
+	mayRestart bool
 }
 
 type whereabouts struct {
@@ -90,7 +92,7 @@ func (s *State) placeIfDue(t turn) {
 	p.view, p.moves = t.view.copyHosts(), plan.Clone(Moves(booked))
 	avoided := s.health.Avoided(t.now)
 	for i, task := range booked {
-		p.tasks = append(p.tasks, placedTask{task, task.whereabouts(), task.unsuitable(), task.failedAt})
+		p.tasks = append(p.tasks, placedTask{task, task.whereabouts(), task.unsuitable(), task.failedAt, task.mayRestart()})
 		p.moves[i].Barred = task.barred(avoided[task.From])
 	}
 	allowExtraMoves(booked, p.moves, t.now)
@@ -153,6 +155,28 @@ func (p *Placement) Plan() {
 	for _, b := range blockers {
 		p.blockers[b.Transfer] = b
 	}
+	for i, m := range p.moves {
+		if p.tasks[i].mayRestart && p.blockers[m].Kind == plan.Policy {
+			p.tooHotForAll = p.findTooHotForAll()
+			break
+		}
+	}
+}
+
+// findTooHotForAll places the moves as if every host answered, and no path had failed.
+func (p *Placement) findTooHotForAll() map[string]bool {
+	hosts, _ := p.view.AssumeAnswering(func(string) bool { return true })
+	moves := plan.Clone(p.moves)
+	for i, m := range moves {
+		m.Barred = p.tasks[i].unsuitable
+	}
+	tooHot := map[string]bool{}
+	for _, b := range plan.Place(hosts, moves) {
+		if b.Kind == plan.Policy {
+			tooHot[b.Transfer.VM.Name] = true
+		}
+	}
+	return tooHot
 }
 
 // countEndangered counts the queued moves to hosts that keep failing, or that keep failing that VM. A
@@ -236,6 +260,7 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 	if task.tooHotSince = cmp.Or(task.tooHotSince, now); !blocked || b.Kind != plan.Policy || task.Parent.isHeldBack() {
 		task.tooHotSince = time.Time{}
 	}
+	task.tooHotForAll = p.tooHotForAll[task.VM.Name]
 	if blocked {
 		task.MarkBlocked(b.Reason, now)
 		if b.Kind == plan.Policy && task.Profiled {

@@ -55,7 +55,8 @@ type restartPlan struct {
 	wasRebooted   bool // this leader has had it shut down
 	forLimits     bool // this leader has planned it because no move would keep the VM's limits
 
-	tooHotSince time.Time // zero unless the latest placement has found every path too slow for the VM
+	tooHotSince  time.Time // zero unless the latest placement has found every path too slow for the VM
+	tooHotForAll bool      // and so would those be that are failing now
 }
 
 func (t *Task) restartIsAllowed() bool {
@@ -148,7 +149,7 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	case task.Parent.Ahead:
 	case task.Setbacks >= maxSetbacks:
 		why, task.forLimits = cmp.Or(task.LastFailure, doesNotConverge), true
-	case !task.tooHotSince.IsZero() && task.Blocked() && t.now.Sub(task.tooHotSince) > tooHotFor:
+	case task.staysTooHot(t.now):
 		why, task.forLimits = task.Reason, true
 	default:
 		why = task.whyNoHostIsLeft(t.view)
@@ -156,6 +157,17 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	if why != "" {
 		s.switchToRestart(task, why)
 	}
+}
+
+// staysTooHot reports whether the VM has waited long enough for a path that is fast enough. If one that is
+// failing would do, it waits for half the time that was left, since the restarts need the rest.
+func (t *Task) staysTooHot(now time.Time) bool {
+	if t.tooHotSince.IsZero() || !t.Blocked() {
+		return false
+	}
+	waited, left := now.Sub(t.tooHotSince), t.Parent.AnswerBy().Sub(now)
+	_, needs := t.graceWithin(left)
+	return waited > tooHotFor && (t.tooHotForAll || left < max(waited, 2*needs))
 }
 
 // isHeldBack reports whether an operator has paused the job, or lowered its cap since the order. That
