@@ -148,6 +148,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Excuses that never ended](endless-excuses.md) | Every excuse has an end, and every VM must answer at the end of a run. |
 | [Simulating the controller](simulation.md) | The real controller runs on a virtual clock and a repeatable runtime, and is judged by what operators asked for. |
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
+| [What the fixes since 8d6a4501 cost](cost-of-the-fixes.md) | No drain is measurably slower. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
