@@ -29,6 +29,9 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
+// releases names the archives, oldest first.
+var releases = []string{"4cce483", "85a756e2", "8d6a4501"}
+
 // A storedFleet is an unpacked archive of what an earlier release stored. See testdata/stored/README.md.
 type storedFleet struct {
 	*rig
@@ -114,7 +117,7 @@ func hasAllOf(got, want any) bool {
 
 func TestTheStoredDataOfEarlierReleasesOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"4cce483", "85a756e2", "8d6a4501"} {
+	for _, commit := range releases {
 		for _, source := range []string{"data directory", "backup"} {
 			t.Run(commit+" "+source, func(t *testing.T) {
 				t.Parallel()
@@ -156,10 +159,22 @@ func TestTheStoredDataOfEarlierReleasesOpensWhole(t *testing.T) {
 	}
 }
 
-// Release 0.1.0 kept no files of this kind, nor of the next test's.
-func TestAControllersFilesOfThePreviousReleaseBringBackAWipedStore(t *testing.T) {
+// withEachWipedStore leaves out release 0.1.0, whose controllers and agents kept no files.
+func withEachWipedStore(t *testing.T, test func(*testing.T, storedFleet)) {
 	t.Parallel()
-	s := openStored(t, "testdata/stored/85a756e2.tar.gz", false)
+	for _, commit := range releases[1:] {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, openStored(t, "testdata/stored/"+commit+".tar.gz", false))
+		})
+	}
+}
+
+func TestAControllersFilesOfThePreviousReleaseBringBackAWipedStore(t *testing.T) {
+	withEachWipedStore(t, bringBackFromAController)
+}
+
+func bringBackFromAController(t *testing.T, s storedFleet) {
 	must.Do(t, os.WriteFile(s.disk, s.file("controller0/hosts.json"), 0o600))
 	must.Do(t, os.WriteFile(s.disk+".vms", s.file("controller0/vms.jsonl"), 0o600))
 	s.setDead("r0h0", true)
@@ -173,8 +188,10 @@ func TestAControllersFilesOfThePreviousReleaseBringBackAWipedStore(t *testing.T)
 }
 
 func TestAHostsFilesOfThePreviousReleaseBringBackAWipedStore(t *testing.T) {
-	t.Parallel()
-	s := openStored(t, "testdata/stored/85a756e2.tar.gz", false)
+	withEachWipedStore(t, bringBackFromHosts)
+}
+
+func bringBackFromHosts(t *testing.T, s storedFleet) {
 	for _, host := range []string{"r0h0", "r1h0"} {
 		store := s.store.Client(pki.Host, host)
 		for _, path := range must.Get(filepath.Glob(filepath.Join(s.dir, host, "stopped", "*.record"))) {
