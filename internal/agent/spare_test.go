@@ -3,8 +3,11 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -65,6 +68,23 @@ func TestACopyOutlivesItsAttempt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 790. A process can take any time to end, as when it closes a file on storage that has stalled.
+// Here a tracer keeps the hypervisor's end from its keeper.
+func TestADiscardedCopyThatCannotEndDoesNotKeepItsVMAway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	move := r.prepare()
+	runtime.LockOSThread() // a tracer is a thread
+	defer runtime.UnlockOSThread()
+	hypervisor := r.b.copy().Keeper().Memory().Pid
+	must.Do(t, unix.PtraceSeize(hypervisor))
+	defer unix.Wait4(hypervisor, nil, unix.WALL, nil)
+	defer unix.Kill(hypervisor, unix.SIGKILL)
+	move.Postpone(errors.New("postponed"))
+	r.report(move)
+	r.moveUntilCommitted()
 }
 
 func TestASpareExpires(t *testing.T) {

@@ -64,9 +64,8 @@ func (h *Host) Spares() []string { return h.room.spareNames() }
 
 // keepSpare turns the room of a copy that has ended into a spare's. It reports whether it did.
 func (h *Host) keepSpare(c *Copy) bool {
-	select {
-	case <-c.holder.Gone(): // and so is the hypervisor
-	case <-h.ctx.Done():
+	if !c.awaitEnd(h.ctx) {
+		c.salvaged.Close() // which may be nil
 		return false
 	}
 	region, err := c.detachMemory()
@@ -85,6 +84,19 @@ func (h *Host) keepSpare(c *Copy) bool {
 	h.room.addSpare(s)
 	go h.watchSpare(s, min(shortestSpareLife+spareLifeRate.Time(held), longestSpareLife))
 	return true
+}
+
+// awaitEnd reports whether a discarded copy's keeper and hypervisor have ended in time. Stalled storage can
+// keep them for good, and until the wait is over the host can take no other copy of the VM.
+func (c *Copy) awaitEnd(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, shortestEndWait+slowestEnd.Time(c.spec.Memory))
+	defer cancel()
+	select {
+	case <-c.holder.Gone():
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // detachMemory returns the memory of a copy that has been discarded. The caller must close its file.

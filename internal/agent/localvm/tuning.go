@@ -108,6 +108,10 @@ const (
 	// A copy that holds less than smallestSpare is not worth keeping, nor worth a move's returning to it.
 	smallestSpare = fleet.MiB
 
+	// A copy whose processes take longer than these to end leaves no spare.
+	shortestEndWait = roomTimeout
+	slowestEnd      = 1000 * fleet.MBps
+
 	// The more a spare holds, the more it can save, and the longer it is kept: 17 minutes for
 	// 4 GB, which gives an operator time to order a drain again.
 	shortestSpareLife = 5 * time.Second
