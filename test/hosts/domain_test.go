@@ -50,8 +50,12 @@ const secondSubnet = "10.9.0.0/24"
 
 func (d domainSpec) disk(n int) string { return fmt.Sprintf("%s-%d.img", d.name, n) }
 
+// The rig's emulator aborts if a guest of KVM writes CR8 while an interrupt waits, as UEFI firmware
+// does on a busy host. When QEMU has the guest's APIC, KVM intercepts each such write first.
+const apicInQEMU = `<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><arg value='-machine'/><arg value='kernel-irqchip=off'/></commandline>`
+
 func (d domainSpec) xml() string {
-	var backing, firmware, features, devices string
+	var backing, firmware, features, devices, options string
 	if d.nested {
 		features = "<feature policy='require' name='svm'/>"
 	}
@@ -62,6 +66,7 @@ func (d domainSpec) xml() string {
 	if d.uefi {
 		memory = 256 // with less, the firmware cannot load the kernel
 		firmware = "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS.fd'/>"
+		options = apicInQEMU
 	}
 	for nic, bridge := range d.bridges {
 		devices += fmt.Sprintf(`<interface type='bridge'><mac address='%s'/><source bridge='%s'/><model type='virtio'/><driver queues='%d'/><rom enabled='no'/></interface>`,
@@ -82,8 +87,8 @@ func (d domainSpec) xml() string {
 		<devices>
 			<controller type='usb' model='none'/> <memballoon model='none'/> %[7]s
 			<serial type='file'><source path='%[8]s' append='on'/></serial>
-		</devices>
-	</domain>`, d.name, max(d.queues, 1), backing, firmware, rig.Guests, d.ip(0), devices, d.serial(), memory, features)
+		</devices> %[11]s
+	</domain>`, d.name, max(d.queues, 1), backing, firmware, rig.Guests, d.ip(0), devices, d.serial(), memory, features, options)
 }
 
 // serial is where each host keeps what the domain wrote to its console while it ran there.

@@ -25,15 +25,9 @@ func TestDomainsAreDrainedAndBroughtHomeTenTimes(t *testing.T) {
 		{name: "uefi", n: 62, bridges: []string{"br0"}, disks: 2, uefi: true},
 		{name: "twice", n: 63, bridges: []string{"br0", "br1"}, queues: 2},
 	}
-	// The rig's QEMU 7.2 aborts in tcg_handle_interrupt if the UEFI firmware runs on a busy host. So
-	// that domain boots first, and alone.
-	c.startDomain(home, specs[1])
-	c.on(home, `
-		ip address add 100.64.0.2/10 dev br0
-		until ping -c 1 -w 10 %s; do sleep 5; done
-		ip address flush dev br0`, specs[1].ip(0))
-	c.startDomain(home, specs[0])
-	c.startDomain(home, specs[2])
+	for _, spec := range specs {
+		c.startDomain(home, spec)
+	}
 	c.on(home, "virsh autostart huge")
 	const describe = "for domain in huge uefi twice; do virsh dumpxml --inactive $domain; done; virsh list --autostart --name"
 	before := c.on(home, describe)
