@@ -20,6 +20,9 @@ func newLibvirtCluster(t *testing.T) *cluster {
 func TestDomainsAreDrainedAndBroughtHomeTenTimes(t *testing.T) {
 	c := newLibvirtCluster(t)
 	home := addressOf["r0h0"]
+	for _, host := range []string{home, addressOf["r1h0"]} { // see apicInQEMU
+		c.on(host, `echo 'domains-may-use: ["qemu:commandline"]' >>/etc/ferry/agent.yaml; systemctl restart ferry-agent; ferry doctor --wait 2m`)
+	}
 	specs := []domainSpec{
 		{name: "huge", n: 61, bridges: []string{"br0"}, disks: 1, hugePages: true},
 		{name: "uefi", n: 62, bridges: []string{"br0"}, disks: 2, uefi: true},
