@@ -152,6 +152,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
+| [Runs on real hosts](runs-on-real-hosts.md) | A partial run on starved cores found bugs 790 and 791, and why a UEFI domain killed its emulated host. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [Domains in the lab](lab-domains.md) | The judge learns when a domain ran from QEMU's own trace. |
 | [Modelled hosts](modelled-hosts.md) | A large fleet is played by real agents whose VMs have no memory. |
@@ -577,6 +578,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 782: a restart of the store hides an earlier restore](bug-782-a-restart-hides-a-restore.md) | Fixed. |
 | [Bug 783: a move hook that exits with 255 is called again and again](bug-783-a-hook-exits-with-255.md) | Fixed. |
 | [Bug 784: a move reorders mixed text in a domain's metadata](bug-784-reordered-metadata.md) | Fixed. |
+| [Bug 790: a discarded copy that cannot end keeps its VM from the host](bug-790-a-discarded-copy-that-cannot-end.md) | Fixed. |
 
 ## Writing an entry
 
