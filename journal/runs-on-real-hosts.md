@@ -14,7 +14,7 @@ although each should have four, so the hosts were starved: controllers lost thei
 | the same | with the fix of 790 | passed the step that had failed; unfinished when this was written |
 | `TestAFleetIsUpgradedUnderADrain`, from 8d6a4501 | 55b6b520 | **failed:** the prepared copies were sent again; all its other checks held |
 | the same | e0900663 | stopped as it began, to free the cores |
-| the same, with less load, to tell load from a regression | with the fix of 790 | unfinished when this was written |
+| the same, with less load, to tell load from a regression | with the fix of 790 | passed |
 | `TestDomainsAreDrainedAndBroughtHomeTenTimes` | 55b6b520 | **failed:** three VMs moved, and Ferry rightly refused the UEFI domain's new option, which the test now allows |
 | the same | e0900663 | **failed:** the first drain took over ten minutes; three VMs moved, and the UEFI domain had come to its pause |
 | a new test of local disks across an upgrade | 55b6b520 | **failed** before the upgrade: 8d6a4501 cannot move a running domain's disk in `/var/lib/libvirt/images`, which the changelog lists as fixed |
