@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 )
 
 // In these tests something comes between a domain's commit and its first run.
@@ -20,6 +21,46 @@ func TestAGuestGoesBackIfLibvirtEndsItsCommittedCopy(t *testing.T) {
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
 	if !here.moveOnce(there, trace.Committed, func() { domainFaults["stop libvirtd"](there) }) {
 		t.Error("the move has not ended by itself, with the guest on one host")
+	}
+}
+
+// Bug 512. A frozen QEMU holds libvirt in its last phase, by when a local disk has arrived, and then dies.
+func TestAGuestGoesBackIfLibvirtCannotRunIt(t *testing.T) {
+	for _, storage := range []string{"shared", "local"} {
+		t.Run(storage, func(t *testing.T) {
+			l, here, there := newLibvirtLab(t)
+			for _, h := range l.hosts {
+				h.confine("qemu:commandline") // for the witness
+				h.sh("mkdir -p /var/lib/libvirt/images")
+			}
+			image := l.image("db.raw", 'A')
+			if storage == "local" {
+				here.sh("mv %s /var/lib/libvirt/images", image)
+				image = "/var/lib/libvirt/images/db.raw"
+			}
+			here.start("db", witnessed(domainXML("db", diskXML(image, "raw", "vda", ""))))
+			l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+			held := make(chan struct{})
+			l.at(trace.Committed, func() {
+				there.sh("kill -STOP $(cat /run/libvirt/qemu/db.pid)")
+				close(held)
+			})
+			l.moveUntil(held)
+			l.eventually("libvirt is in the last phase", func() bool { return there.succeeds("grep finish3 /run/libvirt/qemu/db.xml") })
+			there.sh("kill -KILL $(cat /run/libvirt/qemu/db.pid)")
+			l.eventually("the guest runs again", func() bool {
+				return l.countInLogs(there.name+"-agent", domain.ErrNeverRan.Error()) > 0 && l.vm("db").State == "running"
+			})
+			l.eventually("the guest has moved after all", func() bool {
+				l.try("move", "db", "--to", there.name)
+				return l.vm("db").Host == there.name
+			})
+			there.awaitTicks("db")
+			l.checkRanOnce("db")
+			if starts := here.sh("grep -c 'starting up' /var/log/libvirt/qemu/db.log"); starts != "1" {
+				t.Errorf("the guest has booted %s times", starts)
+			}
+		})
 	}
 }
 

@@ -89,6 +89,10 @@ type diskCopy struct {
 	changed atomic.Pointer[time.Time] // when the label last did, or when this agent first read it
 
 	mayBeHeld atomic.Bool // see Config.Hold
+
+	// unshown is set from when a running VM's handover writes "arrived" until anybody else gets that
+	// label. The lock guards it.
+	unshown bool
 }
 
 // Labelled is a set with its label.
@@ -247,11 +251,18 @@ func CheckMayBoot(path, id string) error {
 // relabel replaces a set's label with the result of next, renames the files to match, and returns
 // the label once it is durable. It is the only way in which a label changes, or is shown to another
 // host. Even an unchanged label is written again, because an earlier write may have reached only
-// the page cache.
+// the page cache. It fails while the label may yet be retracted.
 func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handover.DiskLabel, error)) (handover.DiskLabel, error) {
 	c := h.copyOf(set)
 	c.Lock()
 	defer c.Unlock()
+	if c.unshown = c.unshown && h.config.GateOf(set.VM) == fleet.Staged; c.unshown {
+		return handover.DiskLabel{}, fmt.Errorf("%s is arriving with its disks, and has yet to run; try again", set.VM)
+	}
+	return h.relabelLocked(c, set, next)
+}
+
+func (h *Host) relabelLocked(c *diskCopy, set Set, next func(*diskCopy, handover.DiskLabel) (handover.DiskLabel, error)) (handover.DiskLabel, error) {
 	old, err := readLabel(c.latest(set))
 	if err != nil {
 		return old, err

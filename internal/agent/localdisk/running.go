@@ -314,7 +314,13 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 	if next, err := known.Label.Before(action, move); err != nil || next == known.Label && next.State != handover.DiskArrived {
 		return err
 	}
-	_, err := h.relabel(known.Set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+	c := h.copyOf(known.Set)
+	c.Lock()
+	defer c.Unlock()
+	_, err := h.relabelLocked(c, known.Set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		if action == (handover.Retract{}) && !c.unshown {
+			return label, errors.New("another host may have heard that the VM's disk has arrived")
+		}
 		next, err := label.Before(action, move)
 		if err == nil && label.State == handover.DiskIncoming {
 			err = c.latest(known.Set).checkNotReplaced()
@@ -324,7 +330,8 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 				err = cmp.Or(a.checkPinned(), a.strangers.check())
 			}
 		}
-		if err == nil {
+		if err == nil && action != (handover.Retract{}) { // which counts only once it is durable
+			c.unshown = c.unshown || label.State == handover.DiskIncoming && next.State == handover.DiskArrived
 			c.known.Store(&Labelled{known.Set, next}) // even a write that fails may have landed
 		}
 		return next, err

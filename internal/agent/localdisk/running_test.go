@@ -101,6 +101,39 @@ func TestARunningGuestsDiskArrivesOnlyByItsHandover(t *testing.T) {
 	wantError(t, b.Before("disk", resume, "m"), "has ended")
 }
 
+// Bug 512.
+func TestTheDiskOfAGuestThatNeverRanGoesBackUnlessItsLabelWasShown(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(*machine)
+		goesBack  bool
+	}{
+		"a controller asks":               {func(b *machine) { b.peer.trip("disk").recover() }, true},
+		"it asks once the copy has ended": {func(b *machine) { b.gate.Store(fleet.Gate("")); b.Show(b.set("disk")) }, false},
+		"the agent restarts":              {func(b *machine) { b.stop(); b.startAgent() }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, g, o := moveUntilPause(t)
+			must.Do(t, o.Flush(t.Context(), false))
+			b.gate.Store(fleet.Staged)
+			must.Do(t, b.Before("disk", resume, "m"))
+			test.meanwhile(b)
+			for _, action := range []handover.Action{handover.Retract{}, handover.Tell{Word: handover.Discarded}} {
+				if err := b.Before("disk", action, "m"); (err == nil) != test.goesBack {
+					t.Fatalf("before %#v: %v", action, err)
+				}
+			}
+			b.gate.Store(fleet.Gate(""))
+			a.reboot(0)
+			b.reboot(0)
+			o.End(false)
+			must.Do(t, a.trip("disk").recover())
+			if owner := map[bool]*machine{true: a, false: b}[test.goesBack]; !bytes.Equal(owner.read("disk"), g.contents) || owner.peer.read("disk") != nil {
+				t.Errorf("%s does not have the only disk", owner.name)
+			}
+		})
+	}
+}
+
 func TestAGapInTheLogOfWritesEndsTheCopy(t *testing.T) {
 	for _, lose := range []func(*disk.Writes){func(log *disk.Writes) { log.Take++ }, func(log *disk.Writes) { log.Log = "another keeper's" }} {
 		a, _, g, o := moveUntilPause(t)

@@ -58,7 +58,11 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 	case handover.Read:
 		go func() { post(c.host.Records.Read(ctx, c.spec.Name)) }()
 	case handover.Resume:
-		return c.resume(ctx, c.withLabel(action.Label))
+		err := c.resume(ctx, c.withLabel(action.Label))
+		if errors.Is(err, domain.ErrNeverRan) {
+			return errors.Join(err, c.LabelDisks(handover.Retract{}))
+		}
+		return err
 	case handover.Advertise:
 		c.advertise(action.Sequence)
 	case handover.Destroy:
@@ -83,7 +87,7 @@ const labelLimit = time.Minute
 // labelDisksToResume tells a failure of the system, which may pass, from a label's refusal.
 func (c *Copy) labelDisksToResume(ctx context.Context, label Label) error {
 	for began := time.Now(); ; {
-		// libvirt may have ended a staged domain since its commit. Its source can have it back until its disks have arrived.
+		// libvirt may have ended a staged domain since its commit. Its source can then have it back.
 		if c.Domain() != nil && c.State().Gate == fleet.Staged && errors.Is(c.PingKeeper(), keeper.ErrGone) {
 			return domain.ErrNeverRan
 		}

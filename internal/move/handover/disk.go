@@ -106,8 +106,8 @@ func (l DiskLabel) Leave(move string) (DiskLabel, error) {
 	return l.advance(move, DiskLive, DiskLeaving)
 }
 
-// Arrive makes the destination's copy the true one, and is never undone. The copy must be whole
-// and flushed, and the source must have let go.
+// Arrive makes the destination's copy the true one, and only Retract undoes it. The copy must be
+// whole and flushed, and the source must have let go.
 func (l DiskLabel) Arrive(move string) (DiskLabel, error) {
 	return l.advance(move, DiskIncoming, DiskArrived)
 }
@@ -154,6 +154,12 @@ func (l DiskLabel) LoseWrites(host string) (DiskLabel, error) {
 	return DiskLabel{State: DiskLive, Epoch: l.Epoch + 1}, nil
 }
 
+// Retract follows a Resume that has failed, and takes its label back. The copy must have ended
+// without ever running, and no other host may have been shown that label.
+type Retract struct{}
+
+func (Retract) action() {}
+
 // Before ties the labels to the handover of a running VM. It returns the label that must be durable
 // before an action of that move's Source or Destination. If it fails, the action must not be taken.
 // The destination must also flush its copy in each Check.
@@ -165,6 +171,8 @@ func (l DiskLabel) Before(action Action, move string) (DiskLabel, error) {
 		if l.State != DiskLive && l.State != DiskLeaving {
 			return l.Arrive(action.Label.Move.ID)
 		}
+	case Retract:
+		return l.advance(move, DiskArrived, DiskIncoming)
 	case Tell:
 		if action.Word == Discarded && (l.State == DiskArrived || l.State == DiskLive) {
 			return l, errors.New("the VM's disk has arrived, so its source may not resume it")

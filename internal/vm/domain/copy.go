@@ -428,7 +428,13 @@ func (c *Copy) Settled() bool { return c.settled.Load() }
 func (c *Copy) Release(label []byte) error { return c.do(request{Op: opRelease, Label: label}) }
 
 // Resume opens the gate. The caller must know that no other copy can run.
-func (c *Copy) Resume(label []byte) error { return c.do(request{Op: opResume, Label: label}) }
+func (c *Copy) Resume(label []byte) error {
+	err := c.do(request{Op: opResume, Label: label})
+	if errors.Is(err, keeper.ErrGone) && c.CauseOfDeath() == endedWhileStaged {
+		return ErrNeverRan
+	}
+	return err
+}
 
 // AwaitRunning fails unless libvirt soon runs the guest. An open gate only means that the keeper keeps asking it to.
 func (c *Copy) AwaitRunning(ctx context.Context) error {

@@ -32,6 +32,8 @@ func (k *domainKeeper) commit(label []byte) error {
 
 // finish runs the guest of a copy whose gate has opened, and ends its job.
 func (k *domainKeeper) finish(now situation) error {
+	k.setFinishing(true)
+	defer k.setFinishing(false)
 	phase := now.Config.Daemon.Arrival(now.Spec.Name)
 	if phase == libvirt.Prepared { // QEMU is about to open its disks again by their paths, and gets one try
 		if err := cmp.Or(now.Disks.CheckUnchanged(), now.Disks.CheckWritable()); err != nil {
@@ -65,6 +67,15 @@ func (k *domainKeeper) finish(now situation) error {
 	return k.noteJobEnded(now)
 }
 
+// setFinishing is news only once QEMU has gone. Or else tend would wake itself, and never rest.
+func (k *domainKeeper) setFinishing(finishing bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.finishing = finishing; k.qemuGone {
+		k.changed.Tell()
+	}
+}
+
 // expectJobsEnd allows edits first. A snapshot or a block copy that has waited for the job switches the
 // guest's image even if libvirt cannot save the definition, and the next boot would lack the guest's writes.
 func (k *domainKeeper) expectJobsEnd(now situation) error {
@@ -76,7 +87,8 @@ func (k *domainKeeper) expectJobsEnd(now situation) error {
 func (k *domainKeeper) hasFailedBeforeRunning(now situation, err error) bool {
 	if !errors.As(err, new(virt.Error)) {
 		k.update(func() { k.arrivalJob = nil })
-		return now.Config.Daemon.Arrival(now.Spec.Name) == libvirt.Prepared // it has died before it began
+		diedBeforeItBegan := now.Config.Daemon.Arrival(now.Spec.Name) == libvirt.Prepared
+		return diedBeforeItBegan || now.Job == jobOpen && errors.Is(err, libvirt.ErrUnheard)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

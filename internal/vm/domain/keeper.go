@@ -64,6 +64,7 @@ type domainKeeper struct {
 	staging   bool                       // a request is filling the staged copy
 
 	arrivalJob  *libvirt.Conn // on which this keeper has opened a destination's job
+	finishing   bool          // tend is ending that job, and may yet learn that the guest has not run
 	heardResume bool          // libvirt has told this keeper that the guest runs
 
 	reboot      rebootWait
@@ -206,10 +207,24 @@ func (k *domainKeeper) serve(conn *ipc.Conn) {
 		r = replyOf(k.send(conn, q))
 	case opReceive:
 		r = replyOf(k.receive(conn, q, passed))
+	case opResume:
+		defer k.stayToAnswer()() // only this keeper can tell that a copy which has ended never ran
+		fallthrough
 	default:
 		r = k.answer(q)
 	}
 	_ = conn.Send(r) // the agent may have gone
+}
+
+// stayToAnswer keeps the process from exiting until done is called.
+func (k *domainKeeper) stayToAnswer() (done func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.ended != "" {
+		return func() {}
+	}
+	k.holders.Add(1)
+	return k.holders.Done
 }
 
 // hold cuts off any earlier agent, unless the request is from the present one. So what it says of
@@ -390,6 +405,7 @@ func (k *domainKeeper) resume(label []byte) error {
 		return err
 	}
 	k.await(fleet.Forever, func() bool { return !k.note.arriving() || k.qemuGone })
+	k.await(libvirt.CallTimeout, func() bool { return !k.note.arriving() || !k.finishing })
 	if k.note.arriving() && k.note.Job == jobOpen {
 		return ErrNeverRan
 	}

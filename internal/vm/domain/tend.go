@@ -50,6 +50,9 @@ func (k *domainKeeper) tend() (why string) {
 	}
 }
 
+// endedWhileStaged is why a copy has ended whose gate never opened.
+const endedWhileStaged = "Ferry has ended the staged copy"
+
 // A situation is what a keeper knew at one instant.
 type situation struct {
 	note
@@ -67,6 +70,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 	switch {
 	case now.busy:
 		return "", nil
+	case now.Ending && now.Gate == fleet.Staged:
+		return endedWhileStaged, k.endCopy(now)
 	case now.Ending && now.Gate != fleet.Running:
 		return "Ferry has ended the copy", k.endCopy(now)
 	case now.owesFlush(): // even if the guest has ended, since the note of that settles its move too

@@ -3,8 +3,10 @@ package libvirt
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
@@ -134,6 +136,9 @@ const (
 // Read adds an empty text to each of QEMU's events. The library drops one that has no details, as a stop has none.
 func (s *socket) Read(into []byte) (n int, err error) {
 	defer func() {
+		if errors.Is(err, syscall.ECONNRESET) { // a local socket is reset only if its peer closes it with input left
+			s.noteLastCallUnread()
+		}
 		if err != nil {
 			s.closed() // the library would not end a subscription that the daemon has only just answered
 		}

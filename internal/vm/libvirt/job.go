@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -150,11 +151,15 @@ type socket struct {
 	passed      int
 
 	unread []byte // of the packet that Read has taken
+
+	finishes     atomic.Int32 // the calls of Finish that the daemon may have read
+	finishIsLast atomic.Bool  // nothing has been written since such a call
 }
 
 // These are from libvirt's protocol. A packet begins with seven words: its length, program, version, procedure, type, serial and status.
 const (
 	remoteProgram      = 0x20008086
+	finishProcedure    = 306
 	associateProcedure = 443
 	callWithFiles      = 4
 	headerSize         = 7 * 4
@@ -163,7 +168,12 @@ const (
 // Write is given a short packet whole.
 func (s *socket) Write(packet []byte) (int, error) {
 	word := func(i int) uint32 { return binary.BigEndian.Uint32(packet[4*i:]) }
-	if len(packet) < headerSize || word(0) != uint32(len(packet)) || word(1) != remoteProgram || word(3) != associateProcedure {
+	isCall := len(packet) >= headerSize && word(0) == uint32(len(packet)) && word(1) == remoteProgram
+	s.finishIsLast.Store(false)
+	if isCall && word(3) == finishProcedure {
+		return s.writeFinish(packet)
+	}
+	if !isCall || word(3) != associateProcedure {
 		return s.UnixConn.Write(packet)
 	}
 	const oneFile = "\x00\x00\x00\x01"
@@ -175,6 +185,22 @@ func (s *socket) Write(packet []byte) (int, error) {
 	}
 	_, _, err := s.WriteMsgUnix([]byte{0}, unix.UnixRights(s.passed), nil)
 	return len(packet), err
+}
+
+func (s *socket) writeFinish(packet []byte) (int, error) {
+	s.finishes.Add(1)
+	s.finishIsLast.Store(true)
+	n, err := s.UnixConn.Write(packet)
+	if n < len(packet) {
+		s.noteLastCallUnread()
+	}
+	return n, err
+}
+
+func (s *socket) noteLastCallUnread() {
+	if s.finishIsLast.Swap(false) {
+		s.finishes.Add(-1)
+	}
 }
 
 // Close ends the connection even if it is anchored.

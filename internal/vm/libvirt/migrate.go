@@ -247,7 +247,17 @@ func (c *Conn) WatchLoad(domain virt.Domain) (<-chan QEMUEvent, error) {
 
 // Finish runs a guest whose QEMU has loaded the whole stream, and then ends the destination's job.
 // Any connection will do. If libvirt refuses, it has ended that QEMU.
-func (c *Conn) Finish(domain virt.Domain) error { return c.finish(domain, 0) }
+func (c *Conn) Finish(domain virt.Domain) error {
+	err := c.finish(domain, 0)
+	if err != nil && c.socket.finishes.Load() == 0 {
+		return errors.Join(ErrUnheard, err)
+	}
+	return err
+}
+
+// ErrUnheard is the kernel's word that the daemon has hung up without reading any call of Finish on
+// a connection, as it does when it is told to stop.
+var ErrUnheard = errors.New("libvirt has hung up before it read the call")
 
 // CancelArrival ends that job and its QEMU, and leaves the owners of the domain's shared files alone.
 func (c *Conn) CancelArrival(domain virt.Domain) {
