@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -160,5 +161,45 @@ func TestAPauseEndsOnceTheStoreIsBackThoughTheLinkIsNot(t *testing.T) {
 				t.Errorf("the VM runs on %q after %v", owner, r.passed())
 			}
 		})
+	}
+}
+
+// Bug 563. The watchdog cannot end these pauses.
+func TestAPauseThatIsCalledOffIsReportedWhole(t *testing.T) {
+	for name, pidOf := range map[string]func(*host) int{"keeper": (*host).keeperPid, "hypervisor": (*host).hypervisorPid} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const frozen = 5 * time.Second
+			r := newRig(t)
+			r.ledger.edit(func() { r.ledger.entry.VM.Policy.MaxSilence = 4 * time.Second })
+			pid := pidOf(r.a)
+			struck := make(chan time.Time, 1)
+			r.strikeOnce(trace.Paused, func() {
+				r.freeze(pid)
+				struck <- time.Now()
+				time.AfterFunc(frozen, func() { syscall.Kill(pid, syscall.SIGCONT) })
+			})
+			if report := r.report(r.latestMove()); report.CalledOff.Total < min(frozen, report.Started.Add(report.Took).Sub(<-struck)) {
+				t.Errorf("the move reports %+v", report)
+			}
+			r.awaitRest()
+		})
+	}
+}
+
+// The watchdog ends this one, long before the agent looks again.
+func TestAPauseIsNotReportedToLastAsLongAsItsAgentSleeps(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.ledger.edit(func() { r.ledger.entry.VM.Policy.MaxSilence = 400 * time.Millisecond })
+	ranAgain := make(chan time.Time, 1)
+	r.strikeOnce(trace.Paused, func() {
+		r.awaitSourceRunning()
+		ranAgain <- time.Now()
+		r.latestMove().Cancel(errors.New("cancelled"))
+		time.Sleep(time.Second)
+	})
+	if report := r.report(r.latestMove()); report.CalledOff.Total == 0 || report.CalledOff.Total > (<-ranAgain).Sub(report.Started) {
+		t.Errorf("the move reports %+v", report)
 	}
 }

@@ -153,6 +153,17 @@ func (c *Copy) CallOffPause() error {
 	return nil
 }
 
+// PausedFor returns the length of a pause that was called off, or its length so far, as of the keeper's last reply.
+func (c *Copy) PausedFor(pausedAt time.Time) (took time.Duration, over bool) {
+	if kept := c.Keeper(); kept != nil {
+		return kept.PausedFor(pausedAt)
+	}
+	if kept := c.Domain(); kept != nil {
+		return kept.PausedFor(pausedAt)
+	}
+	return time.Since(pausedAt), true
+}
+
 // Release lets go of a paused copy whose pages were sent with that digest. The
 // error is keeper.ErrNotPaused if the keeper's watchdog has resumed it first.
 func (c *Copy) Release(next handover.Label, digest uint64, key keyed.Key, destination netip.Addr) error {

@@ -31,7 +31,7 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 	h := &sourceHandover{
 		ctx: m.ctx, givenUp: m.copying, giveUp: m.giveUp, machine: machine, spec: m.spec, last: last, deadline: m.progress.grant().Deadline,
 		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
-		progress: &m.progress, stats: &m.stats, reached: m.reached, log: m.log,
+		progress: &m.progress, stats: &m.stats, reached: m.reached, noteCalledOff: m.noteCalledOff, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),
 		reportDoubt: func() { m.reportDoubt(check) },
 	}
@@ -116,15 +116,15 @@ type sourceHandover struct {
 	inbox      localvm.Inbox
 	requests   <-chan operatorRequest
 
-	progress    *progress
-	stats       *trace.Report
-	reached     func(trace.Event)
-	reportDoubt func()
-	log         *slog.Logger
+	progress      *progress
+	stats         *trace.Report
+	reached       func(trace.Event)
+	reportDoubt   func()
+	noteCalledOff func(pausedAt time.Time)
+	log           *slog.Logger
 
 	answer       stream.Message // the destination's latest
 	heardAt      time.Time      // when that came, or else when the handover began
-	hasLetGo     bool
 	redirectedAt time.Time
 	calledOffAt  time.Time
 	inDoubtSince time.Time // zero unless the VM is in doubt
@@ -246,11 +246,8 @@ func (h *sourceHandover) resume(action handover.Resume) error {
 	h.notePauseEnded()
 	if h.machine.Stage() == handover.SourceCalledOff && !h.last.pausedAt.IsZero() {
 		pause := &h.stats.Pause
-		if !h.hasLetGo { // so the watchdog did not wait for this agent
-			pause.Total = min(pause.Total, pause.Stop+precopy.Watchdog(h.last.policy))
-		}
 		pause.Commit = max(pause.Total-pause.Stop-pause.Pages, 0)
-		h.stats.NoteCalledOff(pause.Total)
+		h.noteCalledOff(h.last.pausedAt)
 		h.progress.enter(control.Converging)
 		h.log.Warn("the pause is called off, because its handover ran late", "after", pause.Total)
 	}
@@ -276,7 +273,6 @@ func (h *sourceHandover) letGo(label handover.Label) error {
 		}
 		return h.step(handover.LetGoResult{InTime: false})
 	}
-	h.hasLetGo = true
 	go h.check.runSoon()
 	err = h.step(handover.LetGoResult{InTime: true})
 	h.reached(trace.Event{Phase: trace.Released})

@@ -74,7 +74,7 @@ func TestAPauseThatFailsForAnotherReasonStillReportsAMissedWrite(t *testing.T) {
 	c.sender, c.checks = &senderWithRecentMiss{PageSender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil)}, precopy.NewCheckRule(c.spec.Memory, c.spec.Memory)
 	c.vm, c.callOffPause = unsavableVM{failure: errors.New("a device is busy")}, func() error { return nil }
 	c.progress = &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}}
-	c.stats, c.reached = new(trace.Report), func(trace.Event) {}
+	c.stats, c.reached, c.noteCalledOff = new(trace.Report), func(trace.Event) {}, func(time.Time) {}
 	if _, err := c.pause(); !errors.Is(err, pages.ErrMissedWrite) {
 		t.Errorf("the pause gave %v", err)
 	}

@@ -339,6 +339,7 @@ func (f *localFiles) flushInPause(last *lastPass) error {
 		go func() { _ = flushed() }() // the handover asks again
 		last.checked = func() error { return cmp.Or(earlier.awaitCheck(), flushed()) }
 	} else if err := f.flushLast(); err != nil {
+		defer f.move.noteCalledOff(last.pausedAt)
 		return last.abandon(err, f.move.vm.CallOffPause)
 	}
 	return nil

@@ -123,7 +123,7 @@ func (g *migration) close() {
 // endLastPass checks that a pause can be handed over. err is the result of sending the pause's
 // pages. If the pause cannot be handed over, endLastPass resumes the guest and fails.
 func (m *Outbound) endLastPass(g *migration, pausedAt time.Time, err error) error {
-	m.stats.Pause.Pages = min(time.Since(pausedAt), g.limits.Watchdog)
+	m.stats.Pause.Pages = time.Since(pausedAt)
 	if now, _ := m.progress.read(); err == nil && !now.trustsDestination(pausedAt) {
 		err = errTrustLapsed
 	}
@@ -132,7 +132,7 @@ func (m *Outbound) endLastPass(g *migration, pausedAt time.Time, err error) erro
 	}
 	if err != nil {
 		resumed := m.vm.CallOffPause()
-		m.stats.NoteCalledOff(m.stats.Pause.Pages)
+		m.noteCalledOff(pausedAt)
 		m.log.Warn("the pause is called off", "after", time.Since(pausedAt), "error", errors.Join(err, resumed))
 	}
 	return err

@@ -53,6 +53,7 @@ type Outbound struct {
 	frames     localvm.FrameWatch // nil until the move runs
 	requests   chan operatorRequest
 	stats      trace.Report // filled in as the move goes
+	lingering  []*lingeringPause
 	cpu        cpuAccount
 	redirected time.Time // when the VM's packets began to follow it
 	reported   sync.Once
@@ -313,6 +314,9 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 		m.giveUp(errors.New("the move has ended"))
 		report := m.stats
 		report.Outcome, report.Took = outcome, time.Since(report.Started)
+		if report.CalledOff = m.longestCalledOff(); report.Pauses == 1 {
+			report.Pause.Total = max(report.Pause.Total, report.CalledOff.Total)
+		}
 		report.Frames = m.countFrames(outcome)
 		report.CPU = m.cpu.report(m.peer.countsFramesOn)
 		now, _ := m.progress.read()

@@ -36,17 +36,18 @@ type copier struct {
 	giveUp context.CancelCauseFunc
 	spec   fleet.Spec
 
-	vm           pausableVM
-	callOffPause func() error
-	delivered    func() uint64 // frames, to the VM's port
-	region       allocator
-	tracker      DirtyCounter
-	link         *stream.Link
-	supervisor   *supervisor
-	reused       bool // the destination holds what an earlier move had sent
-	endTracking  func()
-	sender       PageSender
-	disk         *diskCheck
+	vm            pausableVM
+	callOffPause  func() error
+	noteCalledOff func(pausedAt time.Time)
+	delivered     func() uint64 // frames, to the VM's port
+	region        allocator
+	tracker       DirtyCounter
+	link          *stream.Link
+	supervisor    *supervisor
+	reused        bool // the destination holds what an earlier move had sent
+	endTracking   func()
+	sender        PageSender
+	disk          *diskCheck
 
 	progress *progress
 	profiler *profiler
@@ -109,7 +110,7 @@ func pageConns(conns []*stream.Conn) (converted []pages.Conn) {
 func (m *Outbound) copierOf(vm pausableVM, region allocator, tracker DirtyCounter, sender PageSender, conns []*stream.Conn) *copier {
 	return &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
-		vm: vm, callOffPause: m.vm.CallOffPause, delivered: m.vm.Port().Delivered,
+		vm: vm, callOffPause: m.vm.CallOffPause, noteCalledOff: m.noteCalledOff, delivered: m.vm.Port().Delivered,
 		reused: m.peer.reused, supervisor: m.supervise(sender, conns),
 		region: region, tracker: tracker, link: m.peer.link, sender: sender,
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
@@ -403,8 +404,8 @@ func (c *copier) pause() (lastPass, error) {
 		if failure := checked(); errors.Is(failure, pages.ErrMissedWrite) || failure != nil && errors.Is(err, errPauseRanLate) {
 			err = failure
 		}
-		c.stats.Pause.Pages = min(time.Since(began)-c.stats.Pause.Stop, watchdog)
-		c.stats.NoteCalledOff(c.stats.Pause.Stop + c.stats.Pause.Pages)
+		c.stats.Pause.Pages = took - c.stats.Pause.Stop
+		c.noteCalledOff(began)
 		c.log.Warn("the pause is called off", "after", took, "error", errors.Join(err, resumed))
 		return lastPass{}, err
 	}

@@ -47,7 +47,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 		resumed, policy := false, fleet.Policy{MaxSilence: time.Hour}
 		c := &copier{
 			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(2 * time.Hour)}}}, delivered: func() uint64 { return 0 },
-			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil },
+			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil }, noteCalledOff: func(time.Time) {},
 			sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report), reached: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}
 		_, err := c.pause()

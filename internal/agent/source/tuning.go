@@ -178,3 +178,6 @@ const (
 	domainScanRate     = 250 * fleet.MBps
 	domainSweepSpeedUp = 8
 )
+
+// lingeringInterval is how often a keeper is asked whether its VM runs again at last. It is a guess.
+const lingeringInterval = 20 * time.Millisecond

@@ -215,8 +215,8 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 		details["dropped"] = strconv.FormatUint(frames.Dropped, 10)
 		details["longest_wait"] = frames.LongestWait.Round(time.Millisecond).String()
 	}
-	if report.Pause.Total > 0 {
-		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
+	if longest := max(report.Pause.Total, report.CalledOff.Total); longest > 0 {
+		details["pause"] = longest.Round(time.Microsecond).String()
 	}
 	if report.Digest != 0 {
 		delete(details, "memory")

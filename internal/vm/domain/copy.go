@@ -41,6 +41,8 @@ import (
 // A Copy is an agent's hold on one copy of a domain. Its methods promise what those of a
 // [keeper.Copy] do, and return the same errors. It is safe for concurrent use.
 type Copy struct {
+	keeper.RunClock
+
 	ctx     context.Context // ends when the copy is closed
 	close   context.CancelFunc
 	config  Config
@@ -355,6 +357,12 @@ func (c *Copy) call(q request, patience time.Duration) (r reply, err error) {
 	}
 	if err != nil {
 		return r, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
+	}
+	if q.Op == opResume {
+		c.Note(false, 0) // since the gate stays open in a domain's pause
+	}
+	if q.Op == opResume || q.Op == opState {
+		c.Note(!r.Resuming, r.RunningFor)
 	}
 	return r, nil
 }

@@ -121,9 +121,9 @@ func (k *domainKeeper) recheckSuspended(daemon *libvirt.Conn, handle virt.Domain
 func (k *domainKeeper) hear(event virt.DomainEventLifecycleMsg) {
 	switch virt.DomainEventType(event.Event) {
 	case virt.DomainEventSuspended, virt.DomainEventCrashed:
-		k.suspended = true
+		k.suspended, k.resumedAt = true, time.Time{}
 	case virt.DomainEventResumed:
-		k.suspended, k.heardResume = false, true
+		k.suspended, k.heardResume, k.resumedAt = false, true, time.Now()
 	case virt.DomainEventStopped:
 		k.lastStop = cmp.Or(k.lastStop, new(virt.DomainEventStoppedDetailType(event.Detail)))
 	}

@@ -52,6 +52,7 @@ type domainKeeper struct {
 	freezer  freezer
 
 	suspended bool                               // libvirt last said that the guest is paused
+	resumedAt time.Time                          // when the guest was last seen to run again
 	lastStop  *virt.DomainEventStoppedDetailType // why libvirt has stopped the domain, once it has said so
 
 	sending   *sending                   // nil unless libvirt may be sending the guest
@@ -274,6 +275,11 @@ func (k *domainKeeper) checkSession(q request) error {
 func (k *domainKeeper) state() reply {
 	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs, Marks: true, Version: keeperVersion}
 	r.Suspended = k.suspended && k.note.Gate == fleet.Running && k.sending == nil
+	if owed := k.note.Owed; k.suspended {
+		r.Resuming = (owed.Abort || owed.Resume) && !owed.Suspend
+	} else if !k.resumedAt.IsZero() {
+		r.RunningFor = time.Since(k.resumedAt)
+	}
 	if k.note.Ending {
 		r.Gate = ""
 	}
@@ -306,7 +312,10 @@ func (k *domainKeeper) answer(q request) reply {
 	case opRelease:
 		return replyOf(k.release(q.Label))
 	case opResume:
-		return replyOf(k.resume(q.Label))
+		if err := k.resume(q.Label); err != nil {
+			return replyOf(err)
+		}
+		return k.state()
 	case opDestroy:
 		k.abortSending(errors.New("the copy is given up"))
 		return replyOf(k.edit(func(n *note) { n.Ending = true }))

@@ -117,7 +117,7 @@ func (k *domainKeeper) standInForLibvirt(n note) error {
 	}
 	switch status = ask("query-status"); {
 	case status == "running":
-		k.update(func() { k.suspended = false })
+		k.update(func() { k.suspended, k.resumedAt = false, time.Now() })
 	case status == "postmigrate" && wasSent:
 		k.update(func() { k.monitor = monitor })
 		return errors.New("QEMU cannot yet make its disks active, as while another process has an image open")

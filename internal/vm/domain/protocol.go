@@ -79,6 +79,9 @@ type reply struct {
 	Suspended bool `json:",omitempty"` // the gate is open, but libvirt has the guest paused
 	Marks     bool `json:",omitempty"` // always set in a state, or an agent of the last release would replace the keeper
 
+	Resuming   bool          `json:",omitempty"` // the gate is open, and a move still has the guest paused
+	RunningFor time.Duration `json:",omitempty"` // since the guest was last resumed
+
 	Incompatible bool `json:",omitempty"` // the mark of Error; see [fleet.Incompatible]
 	Version      int  `json:",omitempty"` // the keeper's keeperVersion
 }

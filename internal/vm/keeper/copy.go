@@ -51,6 +51,8 @@ var (
 // what they ask for ends by itself. Commit and Discard kill it. Any other call waits for as
 // long as the keeper is stuck, because its outcome must be known.
 type Copy struct {
+	RunClock
+
 	spec   fleet.Spec
 	memory atomic.Pointer[memory.Region]
 	tap    *os.File
@@ -293,6 +295,7 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 	case hungUp(err):
 		err = ErrGone
 	case err == nil:
+		c.Note(r.Gate == fleet.Running && !r.Resuming, r.RunningFor)
 		err = r.err()
 	}
 	if err != nil {

@@ -35,7 +35,8 @@ type keeper struct {
 	saved         saved
 	throttle      throttle
 	shutdown      shutdown
-	resumePending bool // the gate is open, and the hypervisor has yet to follow
+	resumePending bool      // the gate is open, and the hypervisor has yet to follow
+	resumedAt     time.Time // when it last did
 	hasRun        bool
 	seenRunning   bool // by a probe, or else the copy was booted here
 	destroyed     bool
@@ -161,7 +162,10 @@ func (k *keeper) handleRequest() {
 	defer ipc.CloseAll(result)
 	k.save()
 
-	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun}
+	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun, Resuming: k.resumePending}
+	if !k.resumedAt.IsZero() {
+		r.RunningFor = time.Since(k.resumedAt)
+	}
 	if q.Op == opState {
 		r.Label = k.gate.label
 		r.WarmUp = k.driver.WarmUp()
@@ -365,7 +369,7 @@ func (k *keeper) resume(label []byte) error {
 
 func (k *keeper) resumeHypervisor() error {
 	err := k.driver.Resume()
-	k.resumePending = err != nil
+	k.resumePending, k.resumedAt = err != nil, time.Now()
 	if err == nil && !k.hasRun {
 		k.hasRun = true
 		k.steerOOMKiller()

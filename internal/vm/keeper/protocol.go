@@ -96,6 +96,8 @@ type reply struct {
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 
 	Held       time.Duration            `json:",omitempty"` // after opPrepare
+	Resuming   bool                     `json:",omitempty"` // the gate is open, and the hypervisor has yet to follow
+	RunningFor time.Duration            `json:",omitempty"` // since it last did
 	WarmUp     time.Duration            `json:",omitempty"`
 	Console    hypervisor.ConsoleOutput `json:",omitzero"`
 	Disk       hypervisor.DiskStatus    `json:",omitzero"`
