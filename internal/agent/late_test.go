@@ -178,6 +178,7 @@ func TestAPauseThatIsCalledOffIsReportedWhole(t *testing.T) {
 				r.freeze(pid)
 				struck <- time.Now()
 				time.AfterFunc(frozen, func() { syscall.Kill(pid, syscall.SIGCONT) })
+				time.Sleep(frozen / 2) // past the watchdog, since a stand-in can be handed over without its hypervisor
 			})
 			if report := r.report(r.latestMove()); report.CalledOff.Total < min(frozen, report.Started.Add(report.Took).Sub(<-struck)) {
 				t.Errorf("the move reports %+v", report)
