@@ -515,6 +515,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 560: `--if-stuck restart` gives up a VM that turns hot](bug-560-a-hot-vm-is-not-restarted.md) | Fixed. |
 | [Bug 561: guests that invent link-local addresses both hold a virtual IP](bug-561-vrrp-from-an-invented-address.md) | Fixed. |
 | [Bug 562: the limit on broadcasts counts deleted VMs](bug-562-deleted-vms-count-against-floods.md) | Fixed. |
+| [Bug 563: a called-off pause is reported as no longer than its watchdog](bug-563-a-pause-is-understated.md) | Fixed in part. |
 | [Bug 565: a dead gateway is in no event, and not in the status](bug-565-a-dead-gateway.md) | Fixed. |
 | [Bug 566: events leave out labels and requirements](bug-566-events-leave-out-maps.md) | Fixed. |
 | [Bug 668: `host readdress` cuts off the VMs of a prepared drain](bug-668-a-new-address-in-a-prepared-drain.md) | Fixed. |

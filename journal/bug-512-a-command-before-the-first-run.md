@@ -1,6 +1,6 @@
 # Bug 512: a command on the destination leaves the guest running nowhere
 
-**State:** fixed, but the fix has a cost that is still open.
+**State:** fixed, but for the double faults under "What is left".
 
 **How it showed.** An independent review of the connector to libvirt found it, with no fault. `virsh blockresize`, `dump` or `managedsave` was given on the destination during a move. It aborted QEMU 7.2, or ended the guest before it had run, and the domain stayed `in-doubt`.
 The test that we then wrote showed that a confirmed `virsh suspend` was undone too.
@@ -19,11 +19,19 @@ That choice had been [turned down as a gain in speed](domain-speed.md), because 
 - If libvirt has ended the copy, and the guest is known never to have run, the destination says `Discarded` even after its commit, and the source resumes the guest. The exploration of the handover has that fault now.
 - Finish waits while another process has an image locked, since QEMU gets only one try to make its disks active.
 
-**Cost.** A local disk's label cannot be taken back. So if libvirtd is stopped in good order in the few milliseconds between that label and Finish, or Finish itself fails, such a domain loses its memory, and boots from its new disks. Before, only the death of its QEMU did that.
-The pause has one call to libvirt less, and one test of each image's locks more. libvirt's time now counts as `resume`, and not as `commit`.
+**Cost.** The pause has one call to libvirt less, and one test of each image's locks more. libvirt's time now counts as `resume`, and not as `commit`.
 
-**Open.** An independent tester repeated that loss, and found that a domain with a shared disk can be left in doubt at the same instant, until `ferry recover --resume`.
-By reading, the keeper answers the resume as soon as QEMU has gone, before Finish has said that the guest never ran. It should wait for that answer.
-A label that no other host has been shown could then be taken back: `relabel` would withhold `arrived` until the guest has run. Neither change is merged, and no test shows the bug. One that froze libvirtd at the commit often held the keeper up before Finish.
+**The first fix lost guests.** An independent tester stopped libvirtd in good order just before Finish. A domain with a shared disk was left in doubt, and one with a local disk lost its memory.
+
+| Cause | Fix |
+| --- | --- |
+| The keeper answered as soon as QEMU had gone, before Finish had said that the guest never ran. | It waits for Finish, and does not exit before it has answered. |
+| A libvirtd that hangs up gives no answer. | The kernel tells that the call was never read: its write fails, or the socket is reset. |
+| A local disk's label could not be taken back. | The source cannot get the label `arrived` while the copy is staged, so the same agent can retract it (`handover.Retract`). |
+
+**What is left.** Without that proof, the domain is in doubt as before: if its keeper or agent restarts at that instant too, or QEMU dies together with a libvirtd that has read the call.
+The exploration of the handover takes the label and the resume as one step, and so does not cover the retraction.
 
 **Tests.** `TestNoCommandInAMoveLosesTheGuestOrAChange`, `TestAGuestGoesBackIfLibvirtEndsItsCommittedCopy` and `TestAnArrivingGuestWaitsForAnImageThatIsLocked`.
+`TestAGuestGoesBackIfLibvirtCannotRunIt` failed without the second fix, and has passed once with it. The tester's case passed 36 moves of 36.
+See also `TestFinishIsUnheardOnlyIfTheDaemonHasNotReadIt` and `TestTheDiskOfAGuestThatNeverRanGoesBackUnlessItsLabelWasShown`.

@@ -8,7 +8,7 @@ Independent reviews repeated each beside a control, unless its row says otherwis
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
 | the rest of 558 | 3 | A dry run does not count the time to read the bitmap of a domain's disk of several TiB. | |
-| 563 | 3 | A called-off pause is reported as no longer than its watchdog. | The source caps the figure. |
+| the rest of 563 | 3 | By reading, a domain's pause is reported too short if its keeper or libvirtd is frozen as it begins. | It counts from when the keeper hears of it. |
 
 ## Caused or left by a fix
 

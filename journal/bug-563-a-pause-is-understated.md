@@ -1,0 +1,11 @@
+# Bug 563: a called-off pause is reported as no longer than its watchdog
+
+Fixed in part. An independent review of the core found it: a keeper was frozen for 3 s in a pause, the command said 200 ms, and the event 11 ms.
+
+The source capped the figure, as if the watchdog had always acted. Without the cap, a frozen agent would report a pause that the watchdog had long ended.
+So keepers now say whether their guests run again, and for how long they have (`keeper.RunClock`). If the hypervisor has yet to obey, the source keeps asking until it reports the move.
+The event gave the last pause, and now gives the longest. A keeper of an earlier release gives no time, so its pause counts until the agent hears from it.
+
+**What is left, by reading.** A domain's pause counts from when its keeper hears of it. If that keeper or libvirtd is frozen just before, the figure is too short. The timestamp of QEMU's own event might mend that, and has not been tried.
+
+`TestAPauseThatIsCalledOffIsReportedWhole` failed without the fix, for a frozen keeper. `TestAPauseIsNotReportedToLastAsLongAsItsAgentSleeps` guards the other side. Both passed four runs under load. No test checks a domain's figure.
