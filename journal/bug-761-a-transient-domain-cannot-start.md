@@ -9,6 +9,9 @@
 **Fix.** A transient domain that cannot have a shared log gets a local one: beside its image, or else in `/var/lib/libvirt/qemu`. A stop first saves the definition, as a reboot does.
 Waiving the check on the domain's own host would have been shorter, but would boot the old image after a pivot that no agent saw.
 
+The test then failed in one run of five, because the log was gone after `virsh destroy`. An agent that describes a domain just as it ends could delete the log in two ways:
+it took libvirt's "no such domain" for a domain that can have no log, and a QEMU that had exited for one that logs elsewhere. Both now leave the log alone. With four stops around each `virsh destroy`, 47 of 56 starts were refused before that, and none of 59 after.
+
 **Cost.** Two small files, and libvirt's taint `custom-monitor`. A stop waits up to 5 s for the definition.
 A transient domain that ended under an agent of 8d6a4501 has no log, and needs `--new-disk` once. On a file system without `chattr +S`, a power cut can take the log's last entry.
 

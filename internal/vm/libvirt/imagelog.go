@@ -173,7 +173,7 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 	log := ImageLog{user: host.user}
 	if log.Path, err = l.pathFor(host, domain, before); log.Path != "" {
 		log.Mark, err = l.markAt(log.Path, host, domain, before)
-	} else {
+	} else if !virt.IsNotFound(err) { // a transient domain that has just ended needs its log for its next boot
 		err = cmp.Or(l.end(host, domain), err)
 	}
 	if nvram := before.nvramPath(); err == nil && log.Path != "" {
@@ -289,6 +289,9 @@ func (l ImageLogger) markAt(path string, host thisHost, domain virt.Domain, d *D
 	}
 	if status, _ := host.conn.Status(domain); status != Running && host.conn.daemon.Phase(domain.Name) != "" {
 		return "", errChanging // its QEMU may be stopped, and a command would hold up the daemon
+	}
+	if mark != "" && d.run() != 0 && host.conn.askQEMU(domain, `{"execute": "query-status"}`, new(struct{})) != nil {
+		return "", errChanging // QEMU may have closed the log by ending, and the mark then holds
 	}
 	if err := l.Adoptions.replaceImageLog(d.UUID(), path); err != nil {
 		return "", err
