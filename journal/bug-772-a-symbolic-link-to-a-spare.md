@@ -16,4 +16,4 @@ Either way the domain's files get a live label. It costs a look at each path bef
 
 Ferry cannot know of a link at another path whose domain it has never adopted. While another program has a spare open, the label of a domain that runs on a copy of it stays `spare`. The agent tries again every two seconds, but only the first `ferry vm adopt` says so.
 
-`TestASpareTakesThePlaceOfASymbolicLinkToIt` and `TestASpareThatADomainRunsOnBecomesItsTrueDisk` failed without the fix. Both of the review's cases have passed once.
+`TestASpareTakesThePlaceOfASymbolicLinkToIt` and `TestASpareThatADomainRunsOnBecomesItsTrueDisk` failed without the fix, and have passed 20 times with it. Both of the review's cases have passed once.

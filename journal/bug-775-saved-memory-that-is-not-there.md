@@ -9,4 +9,4 @@ A libvirtd that starts takes Ferry's directory for saved memory, and keeps that 
 So when a host puts its own definition back, and libvirt claims memory that is not there, Ferry gives libvirt a dangling link to remove (`ForgetMissingMemory`).
 An empty file would do too, but after a crash it would pass for saved memory. It costs one more question to libvirt whenever a definition is put back.
 
-`TestLibvirtThatRestartsAsADomainArrivesBelievesInNoSavedMemory` failed without the fix, and has passed once with it, on libvirt 9.
+`TestLibvirtThatRestartsAsADomainArrivesBelievesInNoSavedMemory` failed without the fix, and has passed once with it, on libvirt 9. Both of the review's cases have passed once, on libvirt 11.

@@ -39,8 +39,8 @@ const (
 	// catchUpLimit is how long a move that is otherwise ready waits for such a round.
 	catchUpLimit = 30 * time.Second
 
-	// Meanwhile a domain's log is focused anew, with at least focusInterval between two such rounds, on each
-	// qcow2 image that has largeTables. With the default clusters, that is an image with 8 GiB of data.
+	// Meanwhile a domain's log is focused on each qcow2 image that has largeTables. With the default clusters,
+	// that is an image with 8 GiB of data. Rounds that focus by reading every table are at least focusInterval apart.
 	focusInterval = time.Second
 	largeTables   = fleet.MiB
 )
@@ -62,6 +62,8 @@ type localFiles struct {
 	allowSeal func()
 	isAwaited atomic.Bool // a pause is waiting for a quick round
 	nextFocus time.Time
+
+	hasFlushed bool // the last round had QEMU flush, so it says nothing of how quick the next can be
 }
 
 // copyLocalFiles makes the first copy of the files that the destination lacks. It comes before the
@@ -240,9 +242,16 @@ func (f *localFiles) round(underNewJob bool) error {
 	began := time.Now()
 	f.roundBegan.Store(&began)
 	var err error
-	if f.qemu != nil && (underNewJob && f.qemu.IsFocused() || f.isAwaited.Load() && began.After(f.nextFocus)) {
+	followsFlush := f.hasFlushed
+	switch f.hasFlushed = false; {
+	case f.qemu == nil:
+	case !underNewJob && f.qemu.RefocusesQuickly():
+		if f.isAwaited.Load() && !followsFlush && time.Duration(f.roundTook.Load()) > f.allowedRound() {
+			f.hasFlushed, err = true, f.qemu.Refocus(largeTables)
+		}
+	case underNewJob && f.qemu.IsFocused() || f.isAwaited.Load() && began.After(f.nextFocus):
 		defer func() { f.nextFocus = time.Now().Add(max(focusInterval, time.Since(began))) }()
-		err = f.qemu.Focus(largeTables)
+		f.hasFlushed, err = true, f.qemu.Focus(largeTables)
 	}
 	if err == nil {
 		err = f.Flush(f.move.ctx, true)
@@ -298,13 +307,18 @@ func (f *localFiles) awaitReady(ctx context.Context) error {
 	}
 }
 
+// allowedRound is the longest round that a pause may follow.
+func (f *localFiles) allowedRound() time.Duration {
+	return time.Duration(flushShare * float64(f.move.progress.grant().PolicyFor(f.move.spec.Policy).MaxSilence))
+}
+
 // readyToPause reports whether the disk's last writes would fit in a pause. It waits a moment if not.
 func (f *localFiles) readyToPause() (bool, error) {
 	if f == nil {
 		return true, nil
 	}
 	m := f.move
-	took, allowed := time.Duration(f.roundTook.Load()), time.Duration(flushShare*float64(m.progress.grant().PolicyFor(m.spec.Policy).MaxSilence))
+	took, allowed := time.Duration(f.roundTook.Load()), f.allowedRound()
 	if began := f.roundBegan.Load(); began != nil {
 		took = max(took, time.Since(*began))
 	}

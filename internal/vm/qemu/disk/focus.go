@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -11,17 +12,46 @@ import (
 // those takes a time that depends on the guest's writes, and not on the image's size.
 // See journal/bug-711-a-large-qcow2-image.md.
 //
-// Both sets only grow, because QEMU writes a table from its cache whenever it likes.
+// It only grows between two flushes, because QEMU writes a table from its cache whenever it likes.
 type focus struct {
-	l2     map[int64]bool // by their places in the first-level table
-	counts map[int64]bool // the blocks of reference counts, by their places in the table of counts
+	tableSet
+	flushed tableSet // the focus before the last flush, which is read once more
 
 	l1, countTable []byte // as they were last read; nil until all tables have been
+	hasLazyCounts  bool   // which a flush leaves in QEMU's cache
 }
+
+type tableSet struct {
+	l2     map[int64]bool // by their places in the first-level table
+	counts map[int64]bool // the blocks of reference counts, by their places in the table of counts
+}
+
+// countsAreLazy is among the incompatible features. QEMU clears it only after it has written all counts.
+const countsAreLazy = 1 << 0
 
 // Focus lets Written, from its second call on, pass over the tables that cannot have changed. QEMU must have
 // flushed the image since the guest's writes were last taken. Until Widen, only the guest may change the image.
-func (l *Layout) Focus() { l.focus = &focus{l2: map[int64]bool{}, counts: map[int64]bool{}} }
+//
+// If the layout is focused already, even the first call reads only the old focus, unless counts are lazy.
+func (l *Layout) Focus() {
+	empty := tableSet{l2: map[int64]bool{}, counts: map[int64]bool{}}
+	if f := l.focus; !f.isNarrow() || f.hasLazyCounts {
+		l.focus = &focus{tableSet: empty}
+	} else if f.flushed.l2 == nil { // or else nothing has been read since the last flush
+		f.flushed, f.tableSet = f.tableSet, empty
+	}
+}
+
+// endReading drops the tables that QEMU has flushed, now that they have been listed.
+func (f *focus) endReading(h header, l1 []byte) {
+	if f.hasLazyCounts = h.hasFeature(countsAreLazy); f.hasLazyCounts {
+		maps.Copy(f.counts, f.flushed.counts)
+	}
+	f.l1, f.flushed = l1, tableSet{}
+}
+
+// HasLazyCounts reports whether a focused layout would read every table after the next Focus.
+func (l *Layout) HasLazyCounts() bool { return l.focus != nil && l.focus.hasLazyCounts }
 
 // Widen undoes Focus.
 func (l *Layout) Widen() { l.focus = nil }
@@ -36,9 +66,9 @@ func (l *Layout) TableBytes() (total fleet.Bytes) {
 
 func (f *focus) isNarrow() bool { return f != nil && f.l1 != nil }
 
-func (f *focus) readsL2(n int64) bool { return !f.isNarrow() || f.l2[n] }
+func (f *focus) readsL2(n int64) bool { return !f.isNarrow() || f.l2[n] || f.flushed.l2[n] }
 
-func (f *focus) readsCounts(n int64) bool { return !f.isNarrow() || f.counts[n] }
+func (f *focus) readsCounts(n int64) bool { return !f.isNarrow() || f.counts[n] || f.flushed.counts[n] }
 
 // addL2 adds the second-level tables of some blocks of the guest's, and each table that has moved.
 func (f *focus) addL2(h header, l1 []byte, guestBlocks []int64) {

@@ -91,7 +91,7 @@ func (l *Layout) Written(byGuest []int64) ([]int64, error) {
 		spans = append(spans, tables...)
 	}
 	if l.focus != nil {
-		l.focus.l1 = l1
+		l.focus.endReading(h, l1)
 	}
 	status, err := l.file.Stat()
 	if err != nil {
