@@ -572,6 +572,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |
 | [Bug 771: a renamed domain boots an old disk](bug-771-a-label-under-an-old-name.md) | Fixed. |
 | [Bug 772: a spare that was recovered with `ln -s` is deleted](bug-772-a-symbolic-link-to-a-spare.md) | Fixed. |
+| [Bug 773: a domain that writes all over a large qcow2 image never moves](bug-773-scattered-writes.md) | Narrowed. |
 | [Bug 775: libvirt is left believing in saved memory](bug-775-saved-memory-that-is-not-there.md) | Fixed. |
 | [Bug 776: a drain restarts a VM whose destination is only away](bug-776-a-restart-for-an-absent-host.md) | Fixed. |
 | [Bug 780: a move hook changes the hardware of a domain's next boot](bug-780-a-hook-changes-the-hardware.md) | Fixed. |
