@@ -89,10 +89,21 @@ func TestNoEvacuationDropsAnEditThatTheLedgerHasMissed(t *testing.T) {
 }
 
 func TestNoEvacuationDropsAnEditThatNoAgentHasSeen(t *testing.T) {
-	l, here, there := newLibvirtLab(t)
+	l, here, _ := newLibvirtLab(t)
 	here.adoptOther("db", "")
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Log.Mark != "" })
 	here.kill(here.pids(l.bin)...)
+	here.sh("virsh desc db --config --title edited")
+	soon(func() bool { return !here.succeeds("ls %s/.ferry-*.revision", l.shared) })
+	here.powerOff()
+	l.expect(1, "host evacuate r0h0 --fenced", "would lose its last edit")
+}
+
+func TestNoEvacuationDropsAnEditThatNoProcessOfFerrysHasSeen(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Log.Mark != "" })
+	here.kill(here.pids(l.bin, "ferry-")...)
 	here.sh("virsh desc db --config --title edited")
 	here.powerOff()
 	bug := knownbug.Expect(t, 641, "without its edit")

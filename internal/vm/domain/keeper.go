@@ -100,6 +100,7 @@ func keep(f files) error {
 	}
 	hangUp := k.followDaemon()
 	go k.keepFiles()
+	go k.witnessEdits()
 
 	why := k.tend()
 	hangUp()

@@ -98,3 +98,6 @@ const (
 	stuckDaemonWait  = 500 * time.Millisecond
 	stuckDaemonLooks = 5
 )
+
+// editInterval is how often a keeper looks for edits of its domain. It is a guess, far above the time that an agent takes to note one.
+const editInterval = time.Second

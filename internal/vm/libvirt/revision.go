@@ -97,6 +97,36 @@ func (a Adoptions) NoteEdits(domain Marker, last Revision) (Revision, error) {
 	return written, nil
 }
 
+// An EditWitness stands in for an agent that has not noted an edit. It only deletes the Revision
+// beside the log, and so needs no lock against an agent that is writing it.
+type EditWitness struct {
+	seen    Revision
+	settled bool // shared storage vouches for no other
+}
+
+// Look acts on an edit when it sees that for the second time, which leaves the agent time to come first.
+// It asks shared storage only after an edit. What fails is tried again by the next call.
+func (w *EditWitness) Look(a Adoptions, domain Marker) {
+	log := a.imageLog(domain.UUID)
+	if log == "" {
+		return
+	}
+	now, err := currentRevision(domain.Name, w.seen.NVRAMPath)
+	if err != nil || now != w.seen {
+		*w = EditWitness{seen: now}
+		return
+	} else if w.settled {
+		return
+	}
+	switch written, err := ownerOfPath(log + revisionSuffix).readRevision(log); {
+	case err != nil:
+	case written.NVRAMPath != now.NVRAMPath:
+		w.seen.NVRAMPath = written.NVRAMPath
+	default:
+		w.settled = written == now || removeAsOwner(log+revisionSuffix) == nil
+	}
+}
+
 // checkUnedited fails if the domain's host has noted an edit since the definition was saved.
 func (h thisHost) checkUnedited(log ImageLog, name string) error {
 	if log.Revision == (Revision{}) {
@@ -104,6 +134,7 @@ func (h thisHost) checkUnedited(log ImageLog, name string) error {
 	}
 	doubt := "its definition, autostart flag or UEFI variables have been changed since Ferry saved them"
 	switch now, err := h.user.readRevision(log.Path); {
+	case errors.Is(err, os.ErrNotExist): // see EditWitness
 	case err != nil:
 		doubt = err.Error()
 	case now == log.Revision:
