@@ -163,8 +163,9 @@ func (l *WriteLog) begin(paths []string) error {
 }
 
 func (l *WriteLog) removeEarlier(nodes map[string]blockNode) (err error) {
-	_, errSocket := os.Lstat(l.root + l.socket) // QEMU removes it with the server
-	l.serving = errSocket == nil
+	if l.serving, err = l.findServer(); err != nil {
+		return err
+	}
 	for name, node := range nodes {
 		if strings.HasPrefix(name, logName) {
 			l.added = append(l.added, name)
@@ -308,13 +309,34 @@ func (l *WriteLog) connect(export object) (net.Conn, error) {
 	if err := l.order("block-export-add", export); err != nil {
 		return nil, err
 	}
+	return l.dial("unix")
+}
+
+// findServer reports whether QEMU listens on the log's socket, whose file outlives a power cut.
+//
+// Older QEMUs crash if their server is stopped during a client's handshake (CVE-2024-7409). So it dials
+// with the wrong type of socket, which the kernel answers without QEMU.
+func (l *WriteLog) findServer() (bool, error) {
+	other, err := l.dial("unixgram")
+	switch {
+	case err == nil:
+		return false, other.Close()
+	case errors.Is(err, unix.EPROTOTYPE):
+		return true, nil
+	case errors.Is(err, unix.ECONNREFUSED), errors.Is(err, os.ErrNotExist): // QEMU replaces a dead socket
+		return false, nil
+	}
+	return false, fmt.Errorf("look for an NBD server at %s: %w", l.socket, err)
+}
+
+func (l *WriteLog) dial(network string) (net.Conn, error) {
 	// The whole path is too long for a socket's address, and QEMU could have put a link there.
 	socket, err := os.OpenFile(l.root+l.socket, unix.O_PATH|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer socket.Close()
-	server, err := net.DialTimeout("unix", fmt.Sprint("/proc/self/fd/", socket.Fd()), CallTimeout)
+	server, err := net.DialTimeout(network, fmt.Sprint("/proc/self/fd/", socket.Fd()), CallTimeout)
 	if err != nil {
 		return nil, err
 	}

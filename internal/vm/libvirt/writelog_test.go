@@ -331,3 +331,27 @@ func TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU(t *testing.T) {
 		t.Error("the probe has not reached the device")
 	}
 }
+
+// Bug 802. A power cut leaves the socket of a log's server, and the domain may get the same directory again.
+func TestALogStopsOnlyItsOwnServerOfQEMU(t *testing.T) {
+	q := startBareQEMU(t)
+	q.shell("truncate -s 16M image")
+	q.open("raw")
+	serveBackup := object{"addr": object{"type": "unix", "data": object{"path": "backup.sock"}}}
+	leaveSocket := func() { must.Do(t, unix.Mknod(q.root+q.socket, unix.S_IFSOCK|0o600, 0)) }
+
+	leaveSocket()
+	must.Do(t, q.begin([]string{q.dir + "/image"}))
+	q.request("write -q 0 512")
+	if blocks := q.take()[0]; !slices.Equal(blocks, []int64{0}) {
+		t.Errorf("the log lists the blocks %v, want the first", blocks)
+	}
+
+	must.Do(t, q.serve()) // as a log whose agent dies
+	must.Do(t, q.begin(nil))
+	q.do("nbd-server-start", serveBackup) // fails unless that log's server has been stopped
+
+	leaveSocket()
+	must.Do(t, q.begin(nil))
+	q.do("nbd-server-stop", object{}) // fails if the backup's server has been stopped
+}
