@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -353,6 +354,8 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 		obstacle := answers[o.Host].GetObstacles()[o.Task.VM.Name]
 		if answers[o.Host] == nil && needsAnswer(o.Task) {
 			obstacle = unchecked(o.Host)
+		} else if mayBeSent(o.Task, obstacle) {
+			obstacle = ""
 		}
 		o.Task.ToOldAgent = answers[o.Host] != nil && !answers[o.Host].Relays
 		if answers[o.Host] != nil && o.Task.Disks.Size > 0 {
@@ -360,6 +363,12 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 		}
 		pending.SetCompatibility(o, obstacle)
 	}
+}
+
+// mayBeSent reports whether a destination objects to the disk of a guest whose source has not said which
+// files a live move would take along. The move finds that out, and makes the same check before it copies.
+func mayBeSent(t *job.Task, obstacle string) bool {
+	return t.Needs == nil && t.Pinned == "" && !t.Cold && t.VM.Guest.Disk != "" && strings.Contains(obstacle, t.VM.Guest.Disk)
 }
 
 // needsAnswer reports whether a host's silence blocks the task. A dry run must not pass a domain
