@@ -581,6 +581,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 783: a move hook that exits with 255 is called again and again](bug-783-a-hook-exits-with-255.md) | Fixed. |
 | [Bug 784: a move reorders mixed text in a domain's metadata](bug-784-reordered-metadata.md) | Fixed. |
 | [Bug 790: a discarded copy that cannot end keeps its VM from the host](bug-790-a-discarded-copy-that-cannot-end.md) | Fixed. |
+| [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
+| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed. |
 
 ## Writing an entry
 
