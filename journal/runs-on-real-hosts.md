@@ -11,7 +11,7 @@ although each should have four, so the hosts were starved: controllers lost thei
 | `TestAKeeperIsReplacedWhileTheAgentsUnitIsStopped` | e0900663 | passed |
 | `TestADiskOnNFSSurvivesItsServersFaults` | 55b6b520 | **failed:** [bug 790](bug-790-a-discarded-copy-that-cannot-end.md) |
 | the same, run to read the stacks | e0900663 | passed |
-| the same | with the fix of 790 | passed the step that had failed; unfinished when this was written |
+| the same | with the fix of 790 | passed |
 | `TestAFleetIsUpgradedUnderADrain`, from 8d6a4501 | 55b6b520 | **failed:** the prepared copies were sent again; all its other checks held |
 | the same | e0900663 | stopped as it began, to free the cores |
 | the same, with less load, to tell load from a regression | with the fix of 790 | passed |
