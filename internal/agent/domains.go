@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -59,6 +60,10 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			if vm.Domain() != nil {
 				needs, err = a.domains.NeedsOf(ctx, vm.Spec())
 			}
+			var passing error // an obstacle that comes with the needs
+			if errors.Is(err, libvirt.ErrBlockJob) {
+				passing, err = err, nil
+			}
 			if vm.State().Suspended { // which lags, so the keeper is asked too
 				if still, _ := vm.Domain().Suspended(); still {
 					err = fmt.Errorf("the domain %s is suspended, and Ferry moves only one that runs; run `virsh resume %[1]s` on its host", name)
@@ -86,9 +91,10 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			if disks != nil {
 				response.Disks[name] = disks
 			}
-			if err != nil {
-				response.Obstacles[name] = err.Error()
-			} else {
+			if obstacle := cmp.Or(err, passing); obstacle != nil {
+				response.Obstacles[name] = obstacle.Error()
+			}
+			if err == nil {
 				response.Needs[name], _ = json.Marshal(answer) // of plain fields, so it cannot fail
 			}
 		})

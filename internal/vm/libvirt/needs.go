@@ -1,7 +1,9 @@
 package libvirt
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -71,14 +73,18 @@ func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persisten
 	return o, err
 }
 
+// ErrBlockJob means that a domain cannot move until a block job ends by itself. It comes with the domain's Needs.
+var ErrBlockJob = errors.New("wait until its block job has ended")
+
 // NeedsOf fails if the domain can move nowhere. It takes the address of this host's agent.
 func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err error) {
+	var passing error
 	// The check would wait for the end of a job, which may well be a move of Ferry's.
 	if busy, err := c.HasJob(domain); err != nil {
 		return needs, err
 	} else if !busy {
-		if err := c.CheckMovable(domain); err != nil {
-			return needs, err
+		if passing = c.checkMovableSoon(domain); passing != nil && !errors.Is(passing, ErrBlockJob) {
+			return needs, passing
 		}
 	}
 	definition, err := c.Definition(domain)
@@ -99,7 +105,30 @@ func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err e
 	if err == nil {
 		err = c.addImages(&needs.Origin, string(needs.Persistent), files)
 	}
-	return needs, err
+	return needs, cmp.Or(err, passing)
+}
+
+// checkMovableSoon is CheckMovable, but adds ErrBlockJob if libvirt refuses while a block job is at work.
+func (c *Conn) checkMovableSoon(domain virt.Domain) error {
+	refusal := c.CheckMovable(domain)
+	if !errors.As(refusal, new(virt.Error)) {
+		return refusal
+	}
+	jobs, err := c.blockJobs(domain)
+	if slices.ContainsFunc(jobs, blockJob.isAtWork) {
+		return fmt.Errorf("%w; %w", refusal, ErrBlockJob)
+	}
+	return cmp.Or(c.CheckMovable(domain), err) // again, since a job may just have ended
+}
+
+type blockJob struct{ Status string }
+
+// isAtWork is false of a mirror that has caught up, which lasts until an operator ends it.
+func (j blockJob) isAtWork() bool { return j.Status != "ready" && j.Status != "standby" }
+
+func (c *Conn) blockJobs(domain virt.Domain) (jobs []blockJob, err error) {
+	err = c.askQEMU(domain, `{"execute": "query-jobs"}`, &jobs)
+	return jobs, err
 }
 
 // platform is the part of a definition's Needs that selects a host's capabilities.

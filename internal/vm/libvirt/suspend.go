@@ -30,8 +30,8 @@ func (c *Conn) ForgetThatGuestRuns(domain virt.Domain, cookie []byte) error {
 func (c *Conn) CheckUnchanged(domain virt.Domain, agent netip.Addr, offer Offer) error {
 	// Of Begin's refusals, only this one does not show in a definition, and Perform repeats none.
 	// QEMU lists a job until the daemon has seen to its end, which waits for the move's own job.
-	var jobs []struct{}
-	if err := c.askQEMU(domain, `{"execute": "query-jobs"}`, &jobs); err != nil {
+	jobs, err := c.blockJobs(domain)
+	if err != nil {
 		return err
 	}
 	if len(jobs) > 0 {

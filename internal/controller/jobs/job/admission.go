@@ -96,11 +96,28 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	if t.blockedBySilentHost && !outOfTime && !a.draft.isRedraft { // a schedule is soon planned again anyway
 		return Step{Kind: WaitForHosts}
 	}
+	if delayed := a.waitOutObstacles(); len(delayed) > 0 {
+		a.offerRounds = 0
+		return Step{Kind: CheckHosts, Tasks: delayed}
+	}
 	if stuck := a.planRestarts(t); len(stuck) > 0 {
 		a.offerRounds = 0
 		return Step{Kind: CheckHosts, Tasks: stuck}
 	}
 	return Step{Kind: Decide}
+}
+
+// waitOutObstacles plans a live move for each VM that would otherwise be restarted for an obstacle that
+// ends by itself, and returns those VMs' tasks. A host reports a VM's needs beside such an obstacle
+// only. The move is tried again until the obstacle has gone.
+func (a *Admission) waitOutObstacles() (delayed []*Task) {
+	for _, task := range a.draft.Tasks {
+		if task.Pinned != "" && task.Needs != nil && task.mayRestart() {
+			task.Pinned = ""
+			delayed = append(delayed, task)
+		}
+	}
+	return delayed
 }
 
 // blockedByWriting returns the tasks for which a calmer profile could lift a blocker or an override.
