@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -46,7 +50,28 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)
 	}
 	answer.Definition = d
+	if req.Msg.ToRestart {
+		if err := a.checkRestartable(ctx, record.VM.Spec); err != nil {
+			answer.ObstacleToRestart = err.Error()
+		}
+	}
 	return reply(answer, nil)
+}
+
+// arrivalInterval is how often checkRestartable looks at disks that have just arrived.
+const arrivalInterval = 50 * time.Millisecond
+
+// checkRestartable fails if a running domain could boot nowhere after a shutdown, or only from other disks than its own.
+func (a *api) checkRestartable(ctx context.Context, vm fleet.Spec) error {
+	for {
+		known, _ := a.disks.Find(vm.DisksID())
+		if known.Label.State != handover.DiskArrived {
+			return a.domains.CheckRestartable(ctx, vm)
+		}
+		if a.disks.CheckNotStranded(vm.DisksID()) != nil || !wait.For(ctx, arrivalInterval) {
+			return known.Stranded()
+		}
+	}
 }
 
 func (a *api) NoteDefinitionSaved(_ context.Context, req *connect.Request[agentv1.NoteDefinitionSavedRequest]) (*connect.Response[agentv1.NoteDefinitionSavedResponse], error) {

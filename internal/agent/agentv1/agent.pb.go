@@ -4659,7 +4659,9 @@ type ShowDefinitionRequest struct {
 	// The domain last ran on this host, so libvirt's definition there is the true one, even if no agent has noted that.
 	Adopt bool `protobuf:"varint,4,opt,name=adopt,proto3" json:"adopt,omitempty"`
 	// The ledger's Definition.packed, from this host. It is for a host that no longer has the definition.
-	Saved         []byte `protobuf:"bytes,5,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved []byte `protobuf:"bytes,5,opt,name=saved,proto3" json:"saved,omitempty"`
+	// The domain is to be shut down and booted again. Older agents ignore this.
+	ToRestart     bool `protobuf:"varint,20,opt,name=to_restart,json=toRestart,proto3" json:"to_restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4729,15 +4731,24 @@ func (x *ShowDefinitionRequest) GetSaved() []byte {
 	return nil
 }
 
+func (x *ShowDefinitionRequest) GetToRestart() bool {
+	if x != nil {
+		return x.ToRestart
+	}
+	return false
+}
+
 type ShowDefinitionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Left out: the host has none.
 	Definition *Definition `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
 	Version    uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The request's `saved`, with the UEFI variables and the TPM that the host has now.
-	Refreshed     []byte `protobuf:"bytes,3,opt,name=refreshed,proto3" json:"refreshed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refreshed []byte `protobuf:"bytes,3,opt,name=refreshed,proto3" json:"refreshed,omitempty"`
+	// With to_restart: why the domain could not boot again from the disks that it has open.
+	ObstacleToRestart string `protobuf:"bytes,20,opt,name=obstacle_to_restart,json=obstacleToRestart,proto3" json:"obstacle_to_restart,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShowDefinitionResponse) Reset() {
@@ -4789,6 +4800,13 @@ func (x *ShowDefinitionResponse) GetRefreshed() []byte {
 		return x.Refreshed
 	}
 	return nil
+}
+
+func (x *ShowDefinitionResponse) GetObstacleToRestart() string {
+	if x != nil {
+		return x.ObstacleToRestart
+	}
+	return ""
 }
 
 // A Definition is a domain as it would next boot. The ledger keeps one for each.
@@ -7243,19 +7261,22 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\x9a\x01\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xb9\x01\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
 	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\x14\n" +
 	"\x05adopt\x18\x04 \x01(\bR\x05adopt\x12\x14\n" +
-	"\x05saved\x18\x05 \x01(\fR\x05saved\"\xa0\x01\n" +
+	"\x05saved\x18\x05 \x01(\fR\x05saved\x12\x1d\n" +
+	"\n" +
+	"to_restart\x18\x14 \x01(\bR\ttoRestart\"\xdb\x01\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
 	"definition\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\x12'\n" +
-	"\trefreshed\x18\x03 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\trefreshed\"\xfc\x02\n" +
+	"\trefreshed\x18\x03 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\trefreshed\x129\n" +
+	"\x13obstacle_to_restart\x18\x14 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\x11obstacleToRestart\"\xfc\x02\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +

@@ -93,9 +93,11 @@ func (r *Runner) askSource(ctx context.Context, t *job.Task) {
 		return
 	}
 	var obstacle string
-	switch shown, err := agent.ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: name})); {
+	switch shown, err := agent.ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: name, ToRestart: true})); {
 	case err != nil || shown.Msg.Definition == nil:
 		obstacle = t.From + " has not shown its definition"
+	case shown.Msg.ObstacleToRestart != "":
+		obstacle = shown.Msg.ObstacleToRestart
 	case shown.Msg.Definition.Loss != "":
 		obstacle = "it would lose " + shown.Msg.Definition.Loss
 	default:

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/adoption"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -166,7 +169,11 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 		if err := checkKeepsTPM(p); err != nil {
 			return err
 		}
-		if _, err := adoption.Refresh(vm.Spec, definition.Domain); err != nil {
+		spec, err := adoption.Refresh(vm.Spec, definition.Domain)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(d.checkRoomToGrow(ctx, p, spec, stays), d.checkRestartable(ctx, vm.VM)); err != nil {
 			return err
 		}
 	} else if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
@@ -188,6 +195,36 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 		return err
 	}
 	return d.checkHostWouldBoot(ctx, next, p)
+}
+
+// checkRestartable fails if a domain's host says that the domain could not boot again from the disks that it has open.
+func (d *Driver) checkRestartable(ctx context.Context, vm fleet.VM) error {
+	shown, err := d.Fleet.AgentOf(vm.Host).ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, ToRestart: true}))
+	if err != nil {
+		return outcome.FromAgent("check that "+vm.Name+" could boot", vm.Host, err)
+	}
+	if obstacle := shown.Msg.ObstacleToRestart; obstacle != "" {
+		return wouldNotBoot(vm.Name, vm.Host, obstacle)
+	}
+	return nil
+}
+
+// checkRoomToGrow fails if an edit has enlarged a running domain, and it would not fit where it is to boot.
+func (d *Driver) checkRoomToGrow(ctx context.Context, p *pursuit, next fleet.Spec, stays bool) error {
+	vm := p.vm.VM
+	if next.Memory <= vm.Memory && next.Guest.CPUs <= vm.Guest.CPUs {
+		return nil
+	}
+	boot := bootOf(vm, p.goal)
+	if boot.VM = next; stays { // its host keeps only as much room as it has had
+		boot = plan.Boot{VM: next, Within: vm.Host, ReservedOn: vm.Host, Reserved: vm.Spec}
+	}
+	return d.Place(ctx, func(find leader.HostFinder) error {
+		if _, err := find(boot); err != nil {
+			return fmt.Errorf("its definition has been enlarged, and %s", outcome.MessageOf(err))
+		}
+		return nil
+	})
 }
 
 // checkDisksCouldFollow fails if either host would refuse the copy of a running domain's local disks once it is shut off.

@@ -106,7 +106,11 @@ func (d *Driver) obstacleToBoot(ctx context.Context, host string, p *pursuit) (s
 func (d *Driver) checkHostWouldBoot(ctx context.Context, host string, p *pursuit) error {
 	obstacle, err := d.obstacleToBoot(ctx, host, p)
 	if obstacle != "" {
-		return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, p.vm.Name)
+		return wouldNotBoot(p.vm.Name, host, obstacle)
 	}
 	return err
+}
+
+func wouldNotBoot(vm, host, obstacle string) error {
+	return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, vm)
 }

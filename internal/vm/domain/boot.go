@@ -144,6 +144,11 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	})
 }
 
+// CheckRestartable fails if a running domain could not boot again from the disks that it has open.
+func (c Config) CheckRestartable(ctx context.Context, vm fleet.Spec) error {
+	return c.withDaemon(ctx, vm, (*libvirt.Conn).CheckRestartable)
+}
+
 func yetToCome(string) string { return "" }
 
 func (c Config) admitBoot(daemon *libvirt.Conn, reception *libvirt.Reception, vm fleet.Spec, p libvirt.Portable) (string, error) {

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"strings"
+	"testing"
+)
+
+func (l *libvirtLab) wantNoShutdown() {
+	l.t.Helper()
+	if l.countInLogs("r0h0*", "has been told to shut down") > 0 {
+		l.t.Error("the guest has been told to shut down")
+	}
+}
+
+// Bugs 800, 801 and 804.
+func TestADomainThatCouldNotBootAgainIsLeftRunning(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	image, cd := l.image("db.raw", 'A'), l.image("cd.raw", 'B')
+	here.adopt(diskXML(image, "raw", "vda", "")+diskXML(cd, "raw", "vdb", "<readonly/>"), "--if-stuck", "restart")
+	const reboot = "vm reboot db --force"
+
+	here.sh("mv %s %[1]s.true; cp %[1]s.true %[1]s", image)
+	for _, command := range []string{"drain r0h0 --dry-run", "drain r0h0 --deadline 1m", reboot} {
+		if r := l.try(strings.Fields(command)...); r.code != 3 || !strings.Contains(strings.Join(strings.Fields(r.String()), " "), "has been replaced") {
+			t.Fatalf("ferry %s said: %v", command, r)
+		}
+	}
+	here.sh("rm %s", image)
+	l.expect(3, reboot, "was left running", image)
+	here.sh("mv %s.true %[1]s; mv %s %[2]s.old", image, cd)
+	l.expect(3, reboot, "was left running", cd)
+	here.sh("cp %s.old %[1]s; virsh setmaxmem db 1040M --config", cd)
+	l.expect(3, reboot, "was left running", "enlarged")
+	l.wantNoShutdown()
+
+	// Another CD is no obstacle, nor is growth that fits.
+	here.sh("virsh setmaxmem db 1000M --config")
+	l.expect(0, reboot)
+	here.awaitTicks("db")
+}
