@@ -8,7 +8,7 @@ import (
 func (l *libvirtLab) wantNoShutdown() {
 	l.t.Helper()
 	if l.countInLogs("r0h0*", "has been told to shut down") > 0 {
-		l.t.Error("the guest has been told to shut down")
+		l.t.Fatal("the guest has been told to shut down")
 	}
 }
 

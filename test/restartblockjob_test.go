@@ -13,12 +13,10 @@ func TestNoDomainIsRestartedForABlockJob(t *testing.T) {
 
 	l.expect(0, "vm policy db --if-stuck restart")
 	l.expect(0, "drain r0h0 --deadline 5m --detach --id patient")
-	l.eventually("the drain has turned to the domain", func() bool {
-		return l.countInLogs("r0h0*", "block job")+l.countInLogs("r0h0*", "has been told to shut down") > 0
+	l.eventually("more moves have failed than a hot VM is allowed", func() bool {
+		return l.countInLogs("r0h0*", "block job") > 3 || l.countInLogs("r0h0*", "has been told to shut down") > 0
 	})
-	if l.countInLogs("r0h0*", "has been told to shut down") > 0 {
-		t.Fatal("the guest has been told to shut down")
-	}
+	l.wantNoShutdown()
 	here.sh("virsh blockjob db vda --bandwidth 0")
 	l.expect(0, "attach patient", "1 VM moved", "safe to power off")
 	there.awaitTicks("db")

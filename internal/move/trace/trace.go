@@ -177,3 +177,12 @@ type Pause struct {
 	// Unsent is the memory that a domain's QEMU named for the last pass, and that only the check after that pass sent.
 	Unsent fleet.Bytes `json:"unsent,omitzero"`
 }
+
+// BusyWithJob is in the Reason of a move whose domain has another job of libvirt's, such as a backup.
+const BusyWithJob = "libvirt is busy with another job"
+
+// AbortedForJob reports whether a job of libvirt's was in the move's way, which says nothing of
+// whether the move would converge. Both libvirt's refusal and Ferry's speak of a block job.
+func (r Report) AbortedForJob() bool {
+	return strings.Contains(r.Reason, BusyWithJob) || strings.Contains(r.Reason, "block job")
+}

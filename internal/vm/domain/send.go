@@ -13,6 +13,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -286,7 +287,7 @@ func checkReadyToSend(job *libvirt.Conn, domain virt.Domain) error {
 		return err
 	}
 	if hasJob {
-		return fmt.Errorf("libvirt is busy with another job for %s; see `virsh domjobinfo %[1]s`", domain.Name)
+		return fmt.Errorf("%s for %s; see `virsh domjobinfo %[2]s`", trace.BusyWithJob, domain.Name)
 	}
 	return job.CheckMovable(domain)
 }

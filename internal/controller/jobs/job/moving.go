@@ -366,7 +366,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		t.failedAt = append(slices.Clone(t.failedAt[max(len(t.failedAt)-keptAttempts, 0):]), a.To)
 	}
 	path := health.Path{From: a.From, To: a.To}
-	didNotConverge := !report.DestinationFailed && a.HasReport() && report.Sent > 0
+	didNotConverge := !report.DestinationFailed && a.HasReport() && report.Sent > 0 && !report.AbortedForJob()
 	if didNotConverge {
 		t.Setbacks++
 	} else if report.DestinationFailed && report.Outcome == trace.Aborted {
