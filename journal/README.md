@@ -583,6 +583,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 790: a discarded copy that cannot end keeps its VM from the host](bug-790-a-discarded-copy-that-cannot-end.md) | Fixed. |
 | [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
 | [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed. |
+| [Bug 800: a restart boots a domain's replaced image](bug-800-a-restart-boots-a-replaced-image.md) | Fixed. |
+| [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
+| [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
+| [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
 
 ## Writing an entry
 
