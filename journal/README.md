@@ -575,6 +575,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 773: a domain that writes all over a large qcow2 image never moves](bug-773-scattered-writes.md) | Narrowed. |
 | [Bug 775: libvirt is left believing in saved memory](bug-775-saved-memory-that-is-not-there.md) | Fixed. |
 | [Bug 776: a drain restarts a VM whose destination is only away](bug-776-a-restart-for-an-absent-host.md) | Fixed. |
+| [Bug 777: a host that died before the upgrade keeps drains from being safe](bug-777-a-host-that-died-before-the-upgrade.md) | Open. |
 | [Bug 780: a move hook changes the hardware of a domain's next boot](bug-780-a-hook-changes-the-hardware.md) | Fixed. |
 | [Bug 781: a control plane in adopted domains does not come back](bug-781-a-domain-that-runs-the-store.md) | Narrowed. |
 | [Bug 782: a restart of the store hides an earlier restore](bug-782-a-restart-hides-a-restore.md) | Fixed. |
