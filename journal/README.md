@@ -507,7 +507,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 537: `vm create --interface` takes the host's own uplink](bug-537-the-uplink-becomes-a-port.md) | Fixed. |
 | [Bug 538: upgrading an agent drops its guests' UDP and TCP](bug-538-an-upgrade-drops-offloaded-frames.md) | Fixed. |
 | [Bug 540: `vm reboot` leaves a VM stopped](bug-540-a-reboot-loses-its-room.md) | Fixed. |
-| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed. |
+| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Narrowed. |
 | [Bug 543: VMs go to an excluded rack, or to a cordoned host](bug-543-exclusions-and-cordons.md) | Fixed. |
 | [Bug 544: agents ignore `--ignore-spread` and `--spread=false`](bug-544-agents-ignore-waived-spread.md) | Fixed. |
 | [Bug 545: returns forget VMs in silence](bug-545-returns-forget-vms.md) | Fixed. |
@@ -588,6 +588,11 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
+| [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Open. |
+| [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Open. |
+| [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
+| [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Open. |
+| [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Open. |
 
 ## Writing an entry
 

@@ -1,6 +1,6 @@
 # Bug 542: a stopped VM goes to a host where it cannot start
 
-Fixed. Independent reviews of the design and of maintenance found it.
+Narrowed. Independent reviews of the design and of maintenance found it.
 
 **How it showed.** A drain gave a stopped VM and its local disk to a full host, to its spread partner's, or to one on probation, although a better one was open.
 
@@ -10,4 +10,4 @@ Fixed. Independent reviews of the design and of maintenance found it.
 
 **What is left.** If no host could start the VM, it still goes to the nearest thing to one, since the place must be emptied. `vm start` still prefers a VM's own host, even on probation.
 
-**Test.** `TestAStoppedVMGoesWhereItCouldStart`.
+**Tests.** `TestAStoppedVMGoesWhereItCouldStart`. `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation` is marked, and shows the start on probation.

@@ -1,6 +1,6 @@
 # Bug 777: a host that died before the upgrade keeps drains from being safe
 
-**Open.** An independent review of the operator's tools found it, in two runs of two. [The fix of bug 275](bug-275-a-passed-over-host.md) caused it.
+**Open.** An independent review of the operator's tools found it, in two runs of two. [The fix of bug 275](bug-275-a-link-returns-without-its-agent.md) caused it.
 
 **How it showed.** A host died with the agent of 8d6a4501, and the rest of the fleet was upgraded. A rollout's canary stayed `draining` for the 50 s that it was watched. 8d6a4501 finishes that rollout in 18 s.
 
@@ -8,3 +8,6 @@
 It holds up each place that a VM of one of the host's tenants has left, until `ferry host down`. A host that died before a rotation of the authority has no key either.
 
 **Tries.** None. To pass such a host over, as 8d6a4501 does, would bring bug 275 back for it.
+
+**Test.** `TestADeadHostKeepsNoDrainedPlaceUnsafe` has a marked case, and a control whose host died after its upgrade.
+`TestASilentHostThatIsNotKnownToTakeRoutesKeepsAPlaceUnsafe` guards the other side.

@@ -12,7 +12,7 @@ Two independent reviews of 8d6a4501 listed leads that they had no time for. Each
 
 ## Reproduced, and open
 
-None loses a VM or its data, and none has a marked test.
+None loses a VM or its data. Only the dropped comments, [bug 854](bug-854-comments-in-metadata.md), have a marked test.
 
 | Lead | What the trial showed | A fix to try |
 | --- | --- | --- |

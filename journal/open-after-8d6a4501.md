@@ -11,16 +11,13 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 512](bug-512-a-command-before-the-first-run.md) | 1 | A domain with a local disk loses its memory if its destination's libvirtd stops just after the commit, and its agent, keeper or QEMU dies then too. | Nothing proves that the guest never ran there. |
 | [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
 | [the rest of 772](bug-772-a-symbolic-link-to-a-spare.md) | 1 | By reading, a spare can be deleted although a shut-off domain that Ferry never adopted uses it, through a link at another path. | Ferry does not know of the link. |
-| [K17](rollout.md) | 2 | After a restore with no terminal left, `ferry resume` runs a rack's command again. | The command changed nothing that hosts report. |
-| K19 | 2 | A rollout without `--control-plane` closes two racks of the control plane at once. | It does not know the rack of a control machine that is no host. |
 | [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only a domain that libvirt has seen with a member's address. |
 | [K44](bug-269-a-restored-store-and-drive.md) | 2 | After a restart of the store, no stopped VM with a local disk boots or moves while any host stays away. Such a domain now does not autostart either. | The census cannot tell a restart from a restore. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
 | [the rest of 689](bug-689-a-crash-passes-for-a-reboot.md) | 2 | By reading, a crash passes for a command's reboot if the agent is of 8d6a4501, or had been stopped by hand. | That agent reports no crash. |
-| K35 | 3 | Backups show domains' passwords, UEFI variables and TPM states. | They are not encrypted. |
-| [the rest of 542](bug-542-a-stopped-vm-cannot-start.md) | 3 | A drain gives a stopped VM to a host that cannot start it, if no host can. `vm start` boots a VM on its own host, even on probation. | The place must be emptied, and a boot prefers its home. |
-| [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | The order outranks a later drain's hold. |
+| [the rest of 542](bug-542-a-stopped-vm-cannot-start.md) | 3 | A drain gives a stopped VM to a host that cannot start it, if no host can. | The place must be emptied. |
+| [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | By design, the order outranks a later drain's hold. |
 | [the rest of 667](bug-667-a-restart-in-vain.md) | 3 | A dry run plans a restart that the drain then refuses, because the domain's disk cannot follow. | Only the restart itself checks the copy. |
 | [the rest of K73](bug-k73-a-restart-pauses-schedules.md) | 3 | A schedule stays paused after a restart of the store, if the leader changes before the store is proved intact. | Only the leader that paused it resumes it. |
 | [the rest of 509](bug-509-an-old-label.md) | 3 | A boot of a domain that was adopted anew is refused, if its old host did not answer the adoption within 2 s. | That host's label is not outranked. |
@@ -33,7 +30,6 @@ Nobody has tried to fix these.
 
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
-| [777](bug-777-a-host-that-died-before-the-upgrade.md) | 2 | A host that died with the agent of 8d6a4501 keeps drains from being safe until `ferry host down`. | Its kernel has no key for pushed routes. |
 | [the rest of 776](bug-776-a-restart-for-an-absent-host.md) | 2 | A drain that is ordered while a VM's only fast destination is away restarts the VM, if it has `--if-stuck restart`. The dry run says so. | Only a drain under way waits for the host. |
 | [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | By reading, a template can leave a clone whose image is on a stalled share. | The search for readers passes over that share. |
 | [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. | Only the source knows which files it sends. |
@@ -45,9 +41,8 @@ None of these loses a VM or its data.
 
 | Entry | What happens |
 | --- | --- |
-| [Bug 791](runs-on-real-hosts.md) | A source that is starved of CPU aborts its moves, as if their path had failed. |
 | [Runs on real hosts](runs-on-real-hosts.md) | A starved destination loses its prepared copies when its agent restarts. |
-| [Leads of domains and tools](leads-of-domains-and-tools.md) | A hook's `check` that exits with 75 refuses the job. `leave` has an empty `FERRY_MOVE`. A move drops comments in `<metadata>`. A restore undoes a host's growth. An old `members.json` makes the store wait for a former member. |
+| [Leads of domains and tools](leads-of-domains-and-tools.md) | A hook's `check` that exits with 75 refuses the job. `leave` has an empty `FERRY_MOVE`. A restore undoes a host's growth. An old `members.json` makes the store wait for a former member. |
 | [Leads on local disks](leads-on-local-disks.md) | A running domain is refused if its local disk is a pool's volume, or is only in its next boot's definition. A return is refused after a `blockcommit`. |
 
 ## A failure on an overloaded machine

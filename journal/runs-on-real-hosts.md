@@ -33,7 +33,7 @@ that fails. We tried no fix: to keep that spare, the agent would have to know th
 
 Five moves in three runs aborted with "the move's path has stopped carrying its pages", four of them with over 18 minutes left. No path between the hosts was cut. The sources'
 one CPU was overloaded, and we suspect that `deadlineWatch` takes a sender that gets no CPU for a dead path. The VMs ran on, and the drains tried again, which cost the two
-drains that ran out of time some minutes. We tried no fix, and did not check whether 8d6a4501 does the same.
+drains that ran out of time some minutes. We tried no fix, and did not check whether 8d6a4501 does the same. [Its entry](bug-791-a-starved-source.md) has a test.
 
 ## The UEFI domain that killed its host
 

@@ -1,0 +1,116 @@
+package jobs_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/confirm"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// These open bugs are in the runner's neighbours. They need the stage, whose store and agents run on a test's clock.
+
+// watchThrough starts a second inventory, whose calls to the agents go through wrap.
+func (s *stage) watchThrough(wrap func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient) *inventory.Inventory {
+	hosts := inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
+		return wrap(h.Name, agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort)))
+	})
+	hosts.PushKey = func(string) [16]byte { return [16]byte{1} }
+	go hosts.Run(s.t.Context())
+	go hosts.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
+	time.Sleep(5 * time.Second) // for the first polls
+	return hosts
+}
+
+// A prober is an agent that probes other hosts, and takes part in pushes unless it is old.
+type prober struct {
+	agentv1.AgentServiceClient
+	stage *stage
+	old   bool
+}
+
+func (p prober) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	status, err := p.AgentServiceClient.Status(ctx, req)
+	if err == nil {
+		status.Msg.TakesPushes = !p.old
+	}
+	return status, err
+}
+
+func (p prober) Probe(_ context.Context, req *connect.Request[agentv1.ProbeRequest]) (*connect.Response[agentv1.ProbeResponse], error) {
+	var found agentv1.ProbeResponse
+	for _, addr := range req.Msg.Addrs {
+		found.Answered = append(found.Answered, slices.ContainsFunc(hostNames, func(h string) bool { return addrOf(h).String() == addr && !p.stage.isDead(h) }))
+	}
+	return connect.NewResponse(&found), nil
+}
+
+func (prober) Push(context.Context, *connect.Request[agentv1.PushRequest]) (*connect.Response[agentv1.PushResponse], error) {
+	return connect.NewResponse(&agentv1.PushResponse{}), nil
+}
+
+// A laggard stands for reflectors whose routes every host but that one has installed.
+type laggard string
+
+func (l laggard) Unconfirmed(context.Context, []location.Route, []fleet.Host) []string {
+	return []string{string(l)}
+}
+
+func TestADeadHostKeepsNoDrainedPlaceUnsafe(t *testing.T) {
+	for name, old := range map[string]bool{"it died after its upgrade": false, "it died before its upgrade": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0", "b": "r1h1"}, func(t *testing.T, s *stage) {
+				var judge testing.TB = t
+				if old {
+					bug := knownbug.Expect(t, 777, "r1h1 would forward .* not known to take routes")
+					defer bug.End()
+					judge = bug
+				}
+				tracker := confirm.New(laggard("r1h1"), s.watchThrough(func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
+					return prober{agent, s, old && host == "r1h1"}
+				}))
+				tracker.BeginTerm()
+				go tracker.Watch(t.Context())
+				s.with(func() { s.dead["r1h1"] = true })
+				s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
+				time.Sleep(3 * confirm.UnheardFor)
+				if got := must.Get(tracker.Check(t.Context(), "r0h0")); len(got.Blockers) > 0 || len(got.PassedOver) != 1 {
+					judge.Errorf("the check passes over %v, and is blocked by %v", got.PassedOver, got.Blockers)
+				}
+			})
+		})
+	}
+}
+
+func TestABackupShowsNoSecretOfADomain(t *testing.T) {
+	onStage(t, nil, func(t *testing.T, s *stage) {
+		bug := knownbug.Expect(t, 852, "^the backup shows the password")
+		defer bug.End()
+		const password = "opensesame"
+		s.must(s.ledger.PutDocument(t.Context(), ledgerv1.DefinitionPrefix+"db", []byte("<graphics type='vnc' passwd='"+password+"'/>")))
+		var backup bytes.Buffer
+		must.Get(s.ledger.Backup(t.Context(), &backup))
+		readable := backup.Bytes()
+		if zip, err := gzip.NewReader(bytes.NewReader(readable)); err == nil {
+			readable = must.Get(io.ReadAll(zip))
+		}
+		if bytes.Contains(readable, []byte(password)) {
+			bug.Error("the backup shows the password to a reader without any key")
+		}
+	})
+}
