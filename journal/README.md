@@ -592,6 +592,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Open. |
 | [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Open. |
+| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Open. |
 | [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Open. |
 
 ## Writing an entry

@@ -12,7 +12,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
 | [the rest of 772](bug-772-a-symbolic-link-to-a-spare.md) | 1 | By reading, a spare can be deleted although a shut-off domain that Ferry never adopted uses it, through a link at another path. | Ferry does not know of the link. |
 | [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only a domain that libvirt has seen with a member's address. |
-| [K44](bug-269-a-restored-store-and-drive.md) | 2 | After a restart of the store, no stopped VM with a local disk boots or moves while any host stays away. Such a domain now does not autostart either. | The census cannot tell a restart from a restore. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
 | [the rest of 689](bug-689-a-crash-passes-for-a-reboot.md) | 2 | By reading, a crash passes for a command's reboot if the agent is of 8d6a4501, or had been stopped by hand. | That agent reports no crash. |
