@@ -594,6 +594,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Open. |
 | [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Open. |
 | [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Open. |
+| [Bug 810: a stop loses a transient domain's definition](bug-810-a-stop-before-the-first-save.md) | Fixed. |
+| [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
+| [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
+| [Bug 813: a preallocated qcow2 image arrives sparse](bug-813-a-preallocated-qcow2-arrives-sparse.md) | Fixed. |
 
 ## Writing an entry
 

@@ -364,11 +364,11 @@ func (a *arrival) flush() error {
 
 func (f openFile) syncWithName() error { return cmp.Or(f.Sync(), durable.SyncDirOf(f.Path)) }
 
-// keepReservation allocates the holes of a disk that has none on its source, so that a full drive cannot
-// fail its guest's writes. The move has counted that room.
+// keepReservation allocates the holes of a disk that has almost none on its source, so that a full drive cannot
+// fail its guest's writes. Even a preallocated qcow2 image has small holes among its tables.
 func (a *arrival) keepReservation(f openFile) error {
 	lacks := f.Size - allocated(f.hiddenPath())
-	if f.ReadOnly || f.Allocated < f.Size || lacks <= 0 {
+	if f.ReadOnly || f.Allocated < f.Size-f.Size/100 || lacks <= 0 {
 		return nil
 	}
 	return a.whileFilling(func() error {

@@ -78,7 +78,7 @@ func TestADryRunRefusesFilesThatNoCopyCanHold(t *testing.T) {
 }
 
 func TestOnlyAPreallocatedDiskArrivesWithItsRoomReserved(t *testing.T) {
-	for _, reserved := range []fleet.Bytes{2 * fleet.MiB, 16 * fleet.MiB} {
+	for _, reserved := range []fleet.Bytes{2 * fleet.MiB, 16*fleet.MiB - 60*fleet.KiB, 16 * fleet.MiB} {
 		a, b, _ := withDisk(t, fleet.MiB)
 		g := &runningGuest{file: must.Get(os.OpenFile(a.at("disk"), os.O_WRONLY, 0))}
 		defer g.file.Close()
@@ -88,7 +88,7 @@ func TestOnlyAPreallocatedDiskArrivesWithItsRoomReserved(t *testing.T) {
 		defer o.End(false)
 		must.Do(t, o.Copy(t.Context()))
 		must.Do(t, o.Follow(t.Context(), KeepersLog(g.takeWrites)))
-		if has := allocated(disk.HiddenPath(b.at("disk"))); (has >= 16*fleet.MiB) != (reserved == 16*fleet.MiB) {
+		if has := allocated(disk.HiddenPath(b.at("disk"))); (has >= 16*fleet.MiB) != (reserved > 2*fleet.MiB) {
 			t.Errorf("a disk that had %v of its 16MiB has %v on its destination", reserved, has)
 		}
 	}

@@ -170,14 +170,14 @@ func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) err
 		return refusal("%s could not show the disks of %s: %v", host, vm.Name, err)
 	}
 	label := here.GetLabel().Handover()
-	if label.State == "" && (!here.GetLocal() || here.UsedByOthers) {
+	if !here.GetLocal() && !label.AwaitsPeer() || label.State == "" && here.UsedByOthers {
 		return nil
 	}
 	var unheard, givenUp []string
 	err = m.withCensus(ctx, func(hosts []inventory.Host) error {
 		for _, h := range append(hosts, m.removedHosts()...) {
 			e := m.entryOf(h.Name)
-			isNewer := (here.Local || label.AwaitsPeer()) && e.Labels[vm.DisksID()].Outdates(label)
+			isNewer := e.Labels[vm.DisksID()].Outdates(label)
 			switch {
 			case h.Name == host, e.Counted && !isNewer:
 			case slices.Contains(e.GivenUp, vm.DisksID()) || !isNewer && slices.Contains(e.GivenUp, everyDisk):

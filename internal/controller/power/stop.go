@@ -35,6 +35,9 @@ func (d *Driver) awaitTakeBack(ctx context.Context, name string) error {
 		if err != nil || host.Report.CopyOf(name) != nil {
 			return err
 		}
+		if vm.Stopped && host.Report.Silent() && !host.IsOff() && !d.isGone(vm.Host) {
+			return outcome.Refusef("the agent of %s does not answer, so libvirt may have started %s there\n  try: start that agent, or virsh shutdown %[2]s on %[1]s", vm.Host, name)
+		}
 		if d.Fleet.RunsEdited(vm.VM) {
 			return outcome.Refusef("libvirt runs %s on %s with an edited interface, so Ferry does not manage it\n  try: virsh shutdown %[1]s on %[2]s", name, vm.Host)
 		}
@@ -46,6 +49,28 @@ func (d *Driver) awaitTakeBack(ctx context.Context, name string) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// firstSaveTimeout is a guess. A host reads a domain's local base images when it first describes it.
+const firstSaveTimeout = 2 * time.Minute
+
+// saveBeforeStop stores a domain's definition, since libvirt forgets a transient domain as it ends.
+// Only the first save may hold the stop up.
+func (d *Driver) saveBeforeStop(ctx context.Context, vm fleet.VM) error {
+	if vm.Hypervisor != fleet.Libvirt {
+		return nil
+	}
+	stored, err := d.storedDefinition(ctx, vm)
+	if host, _ := d.Fleet.Host(vm.Host); err == nil && stored != nil || !host.Report.Answered() || host.Report.CopyOf(vm.Name) == nil {
+		d.SaveArrival(ctx, vm)
+		return nil
+	}
+	saving, cancel := context.WithTimeout(ctx, firstSaveTimeout)
+	defer cancel()
+	if _, err := d.saveDefinition(saving, vm, false); err != nil && !outcome.IsRefusal(err) { // a host that refuses will never show one
+		return outcome.Refusef("%s was left running, because Ferry has no copy of its definition yet: %s\n  try: again later, or virsh shutdown %[1]s on %[3]s", vm.Name, outcome.MessageOf(err), vm.Host)
+	}
+	return nil
 }
 
 // shutDown has the VM's host end its copy.
@@ -60,8 +85,8 @@ func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
 		if err := d.checkMayStartAgain(ctx, p); err != nil {
 			return outcome.Refusef("%s was left running, because it could not be started again: %s", vm.Name, outcome.MessageOf(err))
 		}
-	} else {
-		d.SaveArrival(ctx, vm.VM) // libvirt forgets a transient domain as it ends
+	} else if err := d.saveBeforeStop(ctx, vm.VM); err != nil {
+		return err
 	}
 	if err := d.announceRestart(ctx, p); err != nil {
 		return err
