@@ -598,6 +598,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
 | [Bug 813: a preallocated qcow2 image arrives sparse](bug-813-a-preallocated-qcow2-arrives-sparse.md) | Fixed. |
+| [Bug 814: a guest goes back to its source after it has run](bug-814-a-guest-goes-back-after-it-has-run.md) | Fixed. |
 
 ## Writing an entry
 

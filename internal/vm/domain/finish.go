@@ -87,8 +87,7 @@ func (k *domainKeeper) expectJobsEnd(now situation) error {
 func (k *domainKeeper) hasFailedBeforeRunning(now situation, err error) bool {
 	if !errors.As(err, new(virt.Error)) {
 		k.update(func() { k.arrivalJob = nil })
-		diedBeforeItBegan := now.Config.Daemon.Arrival(now.Spec.Name) == libvirt.Prepared
-		return diedBeforeItBegan || now.Job == jobOpen && errors.Is(err, libvirt.ErrUnheard)
+		return now.Job == jobOpen && errors.Is(err, libvirt.ErrUnheard) || now.Config.Daemon.DiedBeforeFinish(now.Spec.Name)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -50,6 +50,20 @@ var arrivalInStatus = regexp.MustCompile(`<job [^>]*async='migration in'[^>]* ph
 // Arrival is Phase for a domain that is being received.
 func (d Daemon) Arrival(name string) Phase { return Phase(d.findInStatus(name, arrivalInStatus)) }
 
+// dyingTime is a guess at how long a killed daemon can hold its lock after its sockets have closed.
+const dyingTime = 200 * time.Millisecond
+
+// DiedBeforeFinish is for a daemon that has hung up on Finish. One that is stopping in good order may still
+// run the guest, so the phase counts only once the daemon has gone.
+func (d Daemon) DiedBeforeFinish(name string) bool {
+	for until := time.Now().Add(dyingTime); d.checkDown() != nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(until) {
+			return false
+		}
+	}
+	return d.Arrival(name) == Prepared
+}
+
 // HandOnArrival is for a daemon that has died with a destination's job open. The next would end that QEMU. This
 // gives the job the last phase of the older protocol, from which it runs the guest instead, before it obeys any command.
 // It fails if the next daemon may have read the old phase, and reports whether it may have read the new one.

@@ -1,0 +1,14 @@
+# Bug 814: a guest goes back to its source after it has run
+
+**Fixed.** An independent review of the fix of bug 512 found it. The destination's libvirtd got SIGTERM after it had read Finish, and before it had saved that phase. It hung up, and still ran the guest.
+When that QEMU later ended, the source resumed its old memory and its old disk. A timed signal showed it in 1 move of 55, and with that save stalled in 4 of 4.
+
+**Cause.** The keeper took "the connection is lost, and the phase is still `prepare`" for proof that the guest had not run, although libvirtd lived.
+
+**Fix.** The phase counts only once the daemon has let go of its lock. The keeper waits 200 ms for that.
+
+**Cost.** A daemon that has read Finish, drops it and ends QEMU leaves the domain in doubt, where it went back before.
+
+**What is left.** By reading, a full `/run/libvirt` can also leave the phase at `prepare`, if libvirtd then dies too.
+
+**Test.** `TestAPhaseProvesNothingWhileItsDaemonLives`.
