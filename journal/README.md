@@ -599,6 +599,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
 | [Bug 813: a preallocated qcow2 image arrives sparse](bug-813-a-preallocated-qcow2-arrives-sparse.md) | Fixed. |
 | [Bug 814: a guest goes back to its source after it has run](bug-814-a-guest-goes-back-after-it-has-run.md) | Fixed. |
+| [Bug 815: a schedule restarts a VM whose destination is only away](bug-815-a-schedule-restarts-for-an-absent-host.md) | Open. |
+| [Bug 816: a prepared drain moves a VM to a host whose MTU has fallen](bug-816-a-prepared-copy-behind-a-smaller-mtu.md) | Fixed. |
+| [Bug 817: a restore leaves the route of an external VM that was replaced](bug-817-an-orphan-route-after-a-restore.md) | Fixed. |
+| [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Open. |
 
 ## Writing an entry
 

@@ -167,6 +167,7 @@ func TestAGuestReadsItsBackingFileAndDiscards(t *testing.T) {
 		g.awaitDirect(vm)
 		g.awaitLines(vm, "checked", 2)
 		g.await("a discard frees the image's blocks", func() bool {
+			g.console(vm) // which says why, if the guest has failed or died
 			var status unix.Stat_t
 			must.Do(t, unix.Stat(g.image, &status))
 			return status.Blocks*512 < 1<<19

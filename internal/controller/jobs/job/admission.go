@@ -156,14 +156,18 @@ func hasLargeMTU(vm fleet.Spec) bool {
 }
 
 // hasSmallMTU reports whether a host has said that its links cannot carry even the default network.
-func hasSmallMTU(h *plan.Host) bool {
-	return h != nil && h.LinkMTU != 0 && h.LinkMTU < fleet.DefaultMTU+fleet.TunnelOverhead
+func hasSmallMTU(h *plan.Host) bool { return cannotCarry(h, fleet.DefaultMTU) }
+
+func cannotCarry(h *plan.Host, mtu int) bool {
+	return h != nil && h.LinkMTU != 0 && h.LinkMTU < mtu+fleet.TunnelOverhead
 }
 
 // wouldBeCutOffOn reports whether a host has refused the VM, and cannot carry its packets. A copy that was prepared
 // there is of no use. Any other refusal may only be for the room that this copy has taken.
 func (t *Task) wouldBeCutOffOn(host string, v *View) bool {
-	return t.Incompatible[host] != "" && hasSmallMTU(v.Fleet[host])
+	return t.Incompatible[host] != "" && (hasSmallMTU(v.Fleet[host]) || slices.ContainsFunc(t.VM.NICs(), func(nic fleet.NIC) bool {
+		return cannotCarry(v.Fleet[host], nic.Network.OrDefault().MTU)
+	}))
 }
 
 // offers asks each task's destination. A VM that several hosts have refused is offered to many
