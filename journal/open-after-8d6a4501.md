@@ -11,6 +11,12 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 512](bug-512-a-command-before-the-first-run.md) | 1 | A domain with a local disk loses its memory if its destination's libvirtd stops just after the commit, and its agent, keeper or QEMU dies then too. | Nothing proves that the guest never ran there. |
 | [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
 | [the rest of 772](bug-772-a-symbolic-link-to-a-spare.md) | 1 | By reading, a spare can be deleted although a shut-off domain that Ferry never adopted uses it, through a link at another path. | Ferry does not know of the link. |
+| [the rest of 800](bug-800-a-restart-boots-a-replaced-image.md) | 1 | By reading, a restart boots a stale image that replaced the true one during the shutdown. | The check comes before the shutdown. |
+| [the rest of 814](bug-814-a-guest-goes-back-after-it-has-run.md) | 1 | By reading, a guest can go back after it has run, if `/run/libvirt` is full and libvirtd dies. | libvirt could not save the phase. |
+| [815](bug-815-a-schedule-restarts-for-an-absent-host.md) | 2 | A schedule restarts a VM whose only fast destination is away as its window opens. | Admission does not wait for the host. |
+| [818](bug-818-a-booting-vm-that-moves.md) | 2 | A spread group's next VM is restarted once the booting one has moved live. | Only the host that booted it says that it boots. |
+| [the rest of 804](bug-804-a-reboot-overfills-a-host.md) | 2 | By reading, enlarged domains that reboot at once can overfill their host. | The growth is not reserved. |
+| [the rest of 669](bug-817-an-orphan-route-after-a-restore.md) | 2 | A restore forgets a disconnected external VM that had replaced one of its name. | Nothing would withdraw the old one's route. |
 | [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only a domain that libvirt has seen with a member's address. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
@@ -30,7 +36,8 @@ Nobody has tried to fix these.
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
 | [the rest of 776](bug-776-a-restart-for-an-absent-host.md) | 2 | A drain that is ordered while a VM's only fast destination is away restarts the VM, if it has `--if-stuck restart`. The dry run says so. | Only a drain under way waits for the host. |
-| [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | By reading, a template can leave a clone whose image is on a stalled share. | The search for readers passes over that share. |
+| [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | A template leaves a clone whose image is on a stalled share. An independent review showed it twice. | The search for readers passes over that share. |
+| [the rest of K24](bug-k24-aborted-with-a-silent-source.md) | 3 | A move that never began stays `unknown` after its source is back. | `revise` needs an attempt's report. |
 | [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. | Only the source knows which files it sends. |
 | [the rest of 770](bug-770-routes-timed-under-the-race-detector.md) | 3 | A stall of the machine can fail the two tests that time routes. | They use the real clock. |
 
@@ -44,14 +51,18 @@ None of these loses a VM or its data.
 | [Leads of domains and tools](leads-of-domains-and-tools.md) | A hook's `check` that exits with 75 refuses the job. `leave` has an empty `FERRY_MOVE`. A restore undoes a host's growth. An old `members.json` makes the store wait for a former member. |
 | [Leads on local disks](leads-on-local-disks.md) | A running domain is refused if its local disk is a pool's volume, or is only in its next boot's definition. A return is refused after a `blockcommit`. |
 
-## A failure on an overloaded machine
+## Failures on an overloaded machine
 
-It failed once while the gate shared its cores with other labs, and passed in the gate alone. Its cause is not known.
+These came while the gate shared its cores with other labs. Their causes are not known.
 
-- In `TestMovesOfADomainLoseNoRequest`, the domain fell 8 s behind its requests, and lost 11,410 of them. That test has failed in the gate before.
+- In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, and once 3.5 s and lost two.
+- In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
 
 ## Leads
 
+- A move hook's exit code 255, which ssh gives for a passing failure, rules a host out.
+- A base that is named by `..` behind a linked directory is copied from the wrong place, and the move then aborts.
+- A drain once left a stopped transient domain with a local disk, and did not name it.
 - An agent that answers a fence's poll, and misses the next, may be fenced with no probe.
 - After a restart of the store, a host that is passed over may not be sent the route of a VM whose new host is silent.
 - A router's interface that has configured an IPv6 address by itself may be refused after its host reboots.
