@@ -70,6 +70,11 @@ A second round took out the exceptions that the rules had made for known defects
 | `progress` | Next week's schedule was refused for lack of the room that a cancelled drain was just giving up. |
 | `rest` | A move whose source lost power had no outcome in the events until an operator booted or deleted its VM. |
 
+## Local disks
+
+A disk is a label and a version, which rises whenever its VM begins to run. The labels change by the real rules, and the real controller carries them. The first runs found [bug 960](bug-960-a-start-parts-a-vm-from-its-disk.md).
+One run in a hundred had a rack's drain take a stopped VM from a host that was already safe. We allowed that: both copies are the same, and the VM depended on that host anyway.
+
 ## Wrong guesses
 
 - About half of the first failures were the rules' own. Most came from a command that was repeated across a restore or an election, and so took effect later than the rules assumed.

@@ -120,6 +120,23 @@ func TestAStoppedGuestTakesItsLocalDiskAwayAndHome(t *testing.T) {
 	l.ferry("vm", "start", "db-0")
 }
 
+// Such a disk has no label yet (bug 960).
+func TestAStartLeavesAGuestWithALocalDiskThatHasNeverMoved(t *testing.T) {
+	l := newLab(t, fleetWithLocalDisk("qemu")).up()
+	l.ferry("vm", "stop", "db-0", "--force")
+	flushed := l.writeToDisk("r0h0")
+	l.ferry("cordon", "r1h0")
+	l.ferry("drain", "r0")
+	l.ferry("uncordon", "r1h0")
+	if r := l.try("vm", "start", "db-0"); r.code != 3 || !strings.Contains(r.stderr, "ferry drain r0h0") {
+		t.Errorf("want a refusal that names the way on, got %v", r)
+	}
+	l.wantDiskOnlyOn("r0h0", flushed)
+	l.ferry("drain", "r0h0")
+	l.wantDiskOnlyOn("r1h0", flushed)
+	l.ferry("vm", "start", "db-0")
+}
+
 // eventuallyRuns repeats a command while the fleet comes back from a power cut.
 func (l *lab) eventuallyRuns(args ...string) {
 	l.t.Helper()

@@ -72,6 +72,7 @@ func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusR
 		}
 		status.Copies = append(status.Copies, held)
 	}
+	status.UnsettledDisks = a.h.listDisks(handover.DiskLabel.AwaitsPeer)
 	status.HostList = agentv1.EditionOf(a.h.hostList.GetEdition().Fleet())
 	status.Software = &agentv1.Software{Boot: fmt.Sprint(a.h.boots)}
 	a.falsify(status)
@@ -128,6 +129,9 @@ func (a *agent) Start(_ context.Context, req *connect.Request[agentv1.StartReque
 		return nil, refuse("the ledger does not give %s to %s as a new VM", req.Msg.Vm, h.Name)
 	default:
 		h.discard(req.Msg.Vm)
+		if err := h.checkHasDisk(req.Msg.Vm); err != nil {
+			return nil, err
+		}
 		if h.used()+record.VM.Memory > h.Memory {
 			return nil, refuse("%s has no room for %s", h.Name, req.Msg.Vm)
 		}
@@ -183,8 +187,14 @@ func (a *agent) Profile(ctx context.Context, req *connect.Request[agentv1.Profil
 	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil
 }
 
-func (a *agent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
-	return connect.NewResponse(&agentv1.AdmitResponse{}), nil
+func (a *agent) Admit(_ context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
+	obstacles := map[string]string{}
+	for _, vm := range req.Msg.Vms {
+		if err := a.h.checkHasDisk(vm); req.Msg.ToBoot && err != nil {
+			obstacles[vm] = err.Error()
+		}
+	}
+	return connect.NewResponse(&agentv1.AdmitResponse{Obstacles: obstacles}), nil
 }
 
 // Moves is unknown to one run of an agent in four, as if that were of the last release.

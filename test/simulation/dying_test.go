@@ -206,8 +206,7 @@ func (w *world) evacuate(d dice, dead *host, isCrowded bool) {
 	w.checkAllRun(slices.DeleteFunc(vms, func(vm string) bool {
 		return slices.ContainsFunc(done.GetLeft(), func(b *ferryv1.Blocker) bool { return b.Subject == vm })
 	}), "the evacuation")
-	dead.off = false
-	dead.startAgent()
+	dead.powerOn()
 	w.active--
 	w.troubled = time.Now()
 }

@@ -125,10 +125,11 @@ type backup struct {
 	taken   time.Time
 	records map[string]*ledgerv1.Record
 	orders  []savedOrder
+	drives  map[string]map[string]diskCopy // by host
 }
 
 func (w *world) takeBackup() {
-	w.backup = backup{taken: time.Now(), records: maps.Clone(w.store.records), orders: w.saveOrders()}
+	w.backup = backup{taken: time.Now(), records: maps.Clone(w.store.records), orders: w.saveOrders(), drives: w.saveDrives()}
 }
 
 // restoreStore has the store begin again: from its own disks, from a backup, or with nothing.
@@ -201,10 +202,11 @@ func (w *world) cutPower(d dice) {
 	for _, m := range w.moves {
 		h = pick(d, h, m.from, m.to)
 	}
-	w.strike(d, h.Name+" loses power", h.powerOff, func() {
-		h.off = false
-		h.startAgent()
-	})
+	w.cutPowerOf(d, h)
+}
+
+func (w *world) cutPowerOf(d dice, h *host) {
+	w.strike(d, h.Name+" loses power", h.powerOff, h.powerOn)
 }
 
 func (w *world) cutHost(d dice) {

@@ -211,6 +211,7 @@ func (w *world) checkSafe(answer string, hosts []string, fresh bool) {
 				w.fail(ruleSafe, "%s says safe, and %s has a %s copy of %s", answer, name, c.gate, vm)
 			}
 		}
+		w.checkDisksAreSettled(answer, w.host(name))
 		if record, known := w.store.hosts[name]; known && !record.Cordoned {
 			w.fail(ruleSafe, "%s says safe, and %s is open", answer, name)
 		} else if known && w.saidSafe[name] == "" {

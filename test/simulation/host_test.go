@@ -34,7 +34,8 @@ type host struct {
 	copies map[string]*vmCopy
 	moves  map[string]*move // from here, since its agent started
 
-	hostList *agentv1.HostList // on its disk
+	disks    map[string]diskCopy // by VM
+	hostList *agentv1.HostList   // on its disk
 
 	discarded []string // the moves whose staged copy this agent has destroyed
 
@@ -78,6 +79,9 @@ func (h *host) killAgent() {
 	}
 	h.moves = map[string]*move{}
 	h.discarded = nil
+	for vm := range h.disks { // any order
+		h.stopFilling(vm)
+	}
 	for name, c := range fleet.InOrder(h.copies) {
 		c.claimed = false
 		switch {
@@ -105,6 +109,11 @@ func (h *host) powerOff() {
 	h.discarded = nil
 }
 
+func (h *host) powerOn() {
+	h.off = false
+	h.startAgent()
+}
+
 func (h *host) reachesStore() bool {
 	return h.agent.alive() && h.cutFromStore == 0 && h.w.store.down == 0
 }
@@ -123,6 +132,9 @@ func (h *host) used() (total fleet.Bytes) {
 
 // tend does what the agent does of itself: it registers, and claims its VMs' records.
 func (h *host) tend() {
+	if h.agent.alive() {
+		h.tendDisks()
+	}
 	if !h.reachesStore() {
 		return
 	}
@@ -194,6 +206,7 @@ func (h *host) swap(old handover.Record, next fleet.VM) error {
 // run lets a copy run.
 func (h *host) run(c *vmCopy) {
 	h.w.checkArrival(h, c)
+	h.w.writeDisk(h, c.spec.Name)
 	c.gate = fleet.Running
 	c.since = time.Now()
 	c.move = nil

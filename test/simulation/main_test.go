@@ -57,7 +57,7 @@ func TestSimulation(t *testing.T) {
 	var failures []string
 	runs := *steps / stepsPerRun
 	seeds := seedsFrom(dyingSeeds+*firstSeed, runs/2)
-	for _, family := range []int{0, sickSeeds, rolloutSeeds, tightSeeds} {
+	for _, family := range []int{0, sickSeeds, rolloutSeeds, tightSeeds, diskSeeds} {
 		seeds = append(seeds, seedsFrom(family+*firstSeed, runs)...)
 	}
 	results := playAll(t, binary, seeds, func(r result) bool { return r.Failure != "" && !*keepGoing })

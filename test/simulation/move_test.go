@@ -114,14 +114,31 @@ func (m *move) stageCopy() {
 	case m.to.refusesVMs > 0 || m.to.copies[m.spec.Name] != nil || m.to.used()+m.spec.Memory > m.to.Memory:
 		m.w.count("refusals by a destination")
 		m.blameDestination(trace.Refused, m.To+" has no room for the VM")
+	case m.from.disks[m.spec.Name].label.AwaitsPeer() && time.Since(m.started) < openTimeout:
 	default:
 		m.spec = record.VM.Spec
+		if err := m.beginCopyOfDisk(); err != nil {
+			m.blameDestination(trace.Refused, err.Error())
+			return
+		}
 		label := handover.Label{Sequence: record.VM.Sequence + 1, Incarnation: record.Incarnation, Move: m.Move, Permit: m.permit}
 		m.staged = &vmCopy{spec: m.spec, gate: fleet.Staged, label: label, move: m}
 		m.to.copies[m.spec.Name] = m.staged
 		m.left = m.spec.Memory
 		m.enter(control.Staged)
 	}
+}
+
+func (m *move) hasDisk() bool { return m.spec.Guest.Disk != "" }
+
+func (m *move) beginCopyOfDisk() error {
+	if !m.hasDisk() {
+		return nil
+	}
+	if err := m.from.offerDisk(m.spec.Name, m.ID, m.To); err != nil {
+		return err
+	}
+	return m.to.acceptDisk(m.spec.Name, m.From, m.from.disks[m.spec.Name].label)
 }
 
 func (m *move) copyPages(elapsed time.Duration) {
@@ -177,6 +194,8 @@ func (m *move) endPause() {
 	case m.stage != control.Paused:
 	case m.lostDestination():
 		m.blameDestination(trace.Aborted, "lost "+m.To)
+	case m.hasDisk() && (m.from.completeCopy(m.spec.Name, m.ID, m.to) != nil || m.to.arriveDisk(m.spec.Name, m.ID) != nil):
+		m.abort(errors.New("the move of the disk has ended"))
 	default:
 		m.handOver()
 	}
@@ -199,6 +218,10 @@ func (m *move) awaitSettlement() {
 	switch {
 	case heard && settled:
 		delete(m.from.copies, m.spec.Name)
+		if name := m.spec.Name; m.hasDisk() && m.from.reaches(m.to) {
+			m.from.settleDisk(name, m.To, m.to.disks[name].label)
+			m.to.settleDisk(name, m.From, m.from.disks[name].label)
+		}
 		m.end(trace.Report{Outcome: trace.Moved, Sequence: m.staged.label.Sequence, Digest: 1, Frozen: 1})
 	case m.report == nil && m.inDoubt():
 		m.w.count("moves in doubt")
@@ -225,6 +248,7 @@ func (m *move) blameDestination(outcome trace.Outcome, reason string) {
 func (m *move) unwind(report trace.Report) {
 	if m.staged != nil && m.to.copies[m.spec.Name] == m.staged {
 		delete(m.to.copies, m.spec.Name)
+		m.to.stopFilling(m.spec.Name)
 		m.to.discarded = append(m.to.discarded, m.ID)
 	}
 	if c := m.source; c != nil {

@@ -368,6 +368,10 @@ func (w *world) stopOrStartVM(d dice) {
 			return
 		}
 	}
+	w.stopVM(d)
+}
+
+func (w *world) stopVM(d dice) {
 	name := w.someVM(d)
 	w.forgetHome(name)
 	tell(w, ferryv1.FerryServiceClient.StopVMs, &ferryv1.StopVMsRequest{Names: []string{name}})

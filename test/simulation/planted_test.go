@@ -96,6 +96,12 @@ var wrongAnswers = []struct {
 	{"committed, of a return that was cut short", []rule{ruleOutcome}, []edit{
 		{jobs + "job/waiting.go", "case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:", "case true:"},
 	}},
+	{"a start parts a VM from a local disk that has never moved", []rule{ruleDisks}, []edit{
+		{"controller/diskmove/settle.go", "if !pinned && here.GetLocal() {", "if false {"},
+	}},
+	{"a restored drive's old disk boots", []rule{ruleDisks}, []edit{
+		{"controller/diskmove/census.go", "isNewer := e.Labels[vm.DisksID()].Outdates(label)", "isNewer := false"},
+	}},
 }
 
 const (
@@ -112,7 +118,11 @@ func TestWrongAnswersAreFound(t *testing.T) {
 			found := func(r result) bool {
 				return slices.ContainsFunc(wrong.breaks, func(broken rule) bool { return strings.HasPrefix(r.Failure, string(broken)+":") })
 			}
-			results := playAll(t, build(t, wrong.edits...), seedsFrom(*firstSeed, searchRuns), found)
+			family := 0
+			if slices.Contains(wrong.breaks, ruleDisks) {
+				family = diskSeeds
+			}
+			results := playAll(t, build(t, wrong.edits...), seedsFrom(family+*firstSeed, searchRuns), found)
 			i := slices.IndexFunc(results, found)
 			if i < 0 {
 				t.Fatalf("none of %d runs broke the rule %q", len(results), wrong.breaks)

@@ -15,6 +15,7 @@ const ruleRest rule = "rest"
 // settle ends a run. Once the faults have stopped, every job must end and every maintenance
 // come to a last stage. Once an operator has ended those, nothing may be left over.
 func (w *world) settle() {
+	w.ambush = nil
 	w.eventually("every rollout ends", w.endRollouts)
 	w.eventually("the faults end", func() error { return failUnless(w.active == 0 && w.creating == 0) })
 	for _, h := range w.hosts {
@@ -30,6 +31,10 @@ func (w *world) settle() {
 		}
 	}
 	w.eventually("every job ends", w.noJobIsOpen)
+	if w.written != nil {
+		w.eventually("every hold can be lifted", w.liftHolds)
+		w.demand(ruleDisks, "every VM with a local disk runs", w.startVMsWithDisks)
+	}
 	w.eventually("every lost VM can be deleted", w.deleteLostVMs)
 	w.eventually("every maintenance comes to a last stage", w.everyMaintenanceRests)
 	w.eventually("every hold can be lifted", w.liftHolds)
@@ -45,14 +50,16 @@ func failUnless(holds bool) error {
 }
 
 // eventually allows more time than the longest window.
-func (w *world) eventually(what string, try func() error) {
+func (w *world) eventually(what string, try func() error) { w.demand(ruleRest, what, try) }
+
+func (w *world) demand(by rule, what string, try func() error) {
 	for began := time.Now(); w.broken == ""; w.pass(time.Second) {
 		err := try()
 		if err == nil {
 			return
 		}
 		if time.Since(began) > 2*time.Minute {
-			w.fail(ruleRest, "waited in vain until %s: %v", what, err)
+			w.fail(by, "waited in vain until %s: %v", what, err)
 		}
 	}
 }

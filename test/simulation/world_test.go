@@ -58,6 +58,7 @@ type world struct {
 	eventBook
 	vmBook
 	bootBook
+	diskBook
 	answerBook
 	rolloutBook
 
@@ -112,7 +113,7 @@ func newWorld(ctx context.Context, s script, verbose bool) *world {
 
 func (w *world) newHost(name, rack string) *host {
 	settings := fleet.Host{Name: name, Rack: rack, Addr: netip.AddrFrom4([4]byte{198, 51, 100, byte(1 + len(w.hosts))}), Memory: hostMemory, Link: linkRate}
-	h := &host{Host: settings, w: w, ledger: w.store.clientForHost(name), copies: map[string]*vmCopy{}, moves: map[string]*move{}}
+	h := &host{Host: settings, w: w, ledger: w.store.clientForHost(name), copies: map[string]*vmCopy{}, moves: map[string]*move{}, disks: map[string]diskCopy{}}
 	w.hosts = append(w.hosts, h)
 	h.startAgent()
 	h.tend()

@@ -166,14 +166,20 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 	return m.locate(ctx, vm)
 }
 
-// IsPinned reports whether the VM's host has the VM's disk under a live label, in which case no
-// other host may boot the VM. known is false unless that host answers, and finds the disk.
-func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) (pinned, known bool) {
+// IsPinned reports whether only the VM's host may boot it: the disk is on that host's drive, and either has a
+// live label or is seen by none of the other hosts. known is false unless the VM's host answers, and finds the disk.
+func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM, others func() []string) (pinned, known bool) {
 	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
 		return false, false
 	}
 	here, err := m.inspect(ctx, vm, vm.Host)
 	pinned = here.GetLabel().Handover().MayBoot()
+	if !pinned && here.GetLocal() { // a disk gets its first label when it first moves
+		ctx, cancel := context.WithTimeout(ctx, sharersTimeout)
+		defer cancel()
+		asked := others()
+		pinned = len(asked) > 0 && len(m.sharersOf(ctx, vm, here, asked[:min(len(asked), sharersAsked)])) == 0
+	}
 	return pinned, err == nil && (here == nil || here.Visible || pinned) // an older agent has moved no disk
 }
 
@@ -181,10 +187,14 @@ func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) (pinned, known bool) 
 // the guest while its own host is silent. A copy on a host's own drive may be old whatever its
 // label says, because restoring a drive restores the label too.
 func (m *Mover) Sharers(ctx context.Context, vm fleet.VM, hosts []string) []string {
+	return m.sharersOf(ctx, vm, nil, hosts)
+}
+
+func (m *Mover) sharersOf(ctx context.Context, vm fleet.VM, owner *agentv1.ShowDisksResponse, hosts []string) []string {
 	var mu sync.Mutex
 	var sharers []string
 	wait.Do(hosts, func(host string) {
-		if there, err := m.inspect(ctx, vm, host); err == nil && (there == nil || sharesDisk(nil, there)) {
+		if there, err := m.inspect(ctx, vm, host); err == nil && (there == nil || sharesDisk(owner, there)) {
 			mu.Lock()
 			defer mu.Unlock()
 			sharers = append(sharers, host)

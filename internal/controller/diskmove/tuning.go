@@ -7,6 +7,10 @@ const (
 	// callTimeout bounds every call but the copy. One may have to delete a large spare.
 	callTimeout = 30 * time.Second
 
+	// So many hosts have so long to say whether they see a disk that is on its host's own drive. Both are guesses.
+	sharersAsked   = 8
+	sharersTimeout = 10 * time.Second
+
 	// attempts is how often a copy may fail in a row before another host is tried.
 	attempts      = 3
 	retryInterval = time.Second
