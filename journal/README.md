@@ -603,6 +603,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 816: a prepared drain moves a VM to a host whose MTU has fallen](bug-816-a-prepared-copy-behind-a-smaller-mtu.md) | Fixed. |
 | [Bug 817: a restore leaves the route of an external VM that was replaced](bug-817-an-orphan-route-after-a-restore.md) | Fixed. |
 | [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Open. |
+| [Bug 960: a start parts a VM from a local disk that has never moved](bug-960-a-start-parts-a-vm-from-its-disk.md) | Fixed. |
 
 ## Writing an entry
 
