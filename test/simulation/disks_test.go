@@ -154,11 +154,20 @@ func (w *world) restoreDriveWithStore(d dice) {
 	})
 }
 
-// checkDisksAreSettled is told of each host that is called safe. A later drain may still take a stopped VM
+// hasOldDisk reports whether a restored drive has an old copy of the VM's disk, which keeps the VM from that host.
+func (w *world) hasOldDisk(h *host, vm string) bool {
+	return h.disks[vm].isVisible() && h.disks[vm].version < w.written[vm]
+}
+
+func (w *world) hasOldDiskAnywhere(vm string) bool {
+	return slices.ContainsFunc(w.hosts, func(h *host) bool { return w.hasOldDisk(h, vm) })
+}
+
+// checkDisksAreSettled is told of each host that is called safe. Another drain may still take a stopped VM
 // from a safe host: a power cut then keeps that VM waiting for the host, as it would have anyway.
 func (w *world) checkDisksAreSettled(answer string, h *host) {
 	for vm, d := range fleet.InOrder(h.disks) {
-		if d.label.AwaitsPeer() && !h.off && (d.label.State != handover.DiskLeaving || w.saidSafe[h.Name] == "") {
+		if d.label.AwaitsPeer() && !h.off && (d.label.State != handover.DiskLeaving || w.handedOver[d.label.Move]) {
 			w.fail(ruleSafe, "%s says safe, and the disk of %s on %s is %v", answer, vm, h.Name, d.label)
 		}
 	}
@@ -192,7 +201,7 @@ func (w *world) startVMsWithDisks() error {
 func (w *world) repairAndStart(vm string) *ferryv1.StartVMsRequest {
 	start := &ferryv1.StartVMsRequest{Names: []string{vm}}
 	for _, h := range w.hosts {
-		if d := h.disks[vm]; d.isVisible() && d.version < w.written[vm] {
+		if w.hasOldDisk(h, vm) {
 			if _, r := tell(w, ferryv1.FerryServiceClient.StartVMs, start); !r.done() {
 				w.count("old disks that do not boot")
 				delete(h.disks, vm)

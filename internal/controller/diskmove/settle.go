@@ -12,6 +12,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -177,8 +178,11 @@ func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM, others func() []strin
 	if !pinned && here.GetLocal() { // a disk gets its first label when it first moves
 		ctx, cancel := context.WithTimeout(ctx, sharersTimeout)
 		defer cancel()
-		asked := others()
-		pinned = len(asked) > 0 && len(m.sharersOf(ctx, vm, here, asked[:min(len(asked), sharersAsked)])) == 0
+		if asked := others(); len(asked) > 0 {
+			pinned = len(m.sharersOf(ctx, vm, here, asked[:min(len(asked), sharersAsked)])) == 0
+		} else { // a host may yet open before the VM is placed
+			pinned = !m.isShared(ctx, vm, vm.Host, here)
+		}
 	}
 	return pinned, err == nil && (here == nil || here.Visible || pinned) // an older agent has moved no disk
 }
@@ -236,6 +240,10 @@ func (m *Mover) locate(ctx context.Context, vm fleet.VM) error {
 		case host == vm.Host && (label.MayBoot() || label.State == ""):
 			return nil
 		case label.MayBoot():
+			record, _ := m.Fleet.Host(host)
+			if hold, sealed := record.Seal(); sealed { // the store gives it no VM
+				return refusal("%w: the disks of %s have moved to %s, which is held by %v\n  try: reopen that host, and then start the VM", jobs.ErrMustStay, vm.Name, host, hold)
+			}
 			return m.follow(ctx, d, vm.Host, host)
 		case label.Peer == "" || asked[label.Peer]:
 			return refusal("the copy of the disks of %s on %s is %v, and no label leads to a live one\n  try: see \"Local disks\" in the manual", vm.Name, host, label)

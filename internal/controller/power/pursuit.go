@@ -190,7 +190,7 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	}
 	if err := d.observe(ctx, p); err == nil && p.vm.Hypervisor == fleet.Libvirt {
 		return d.locateDomain(ctx, p)
-	} else if err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace {
+	} else if err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace && !p.vm.Stopped {
 		return err
 	}
 	others := func() []string { return d.hostsToAsk(p.vm.VM, p.goal) }
