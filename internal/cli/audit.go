@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -34,18 +33,11 @@ It exits 0 if every endpoint answered, and all that was wrong was repaired.`,
 		if err == nil {
 			err = c.print(apiJSON{audit}, func(w io.Writer) { showAudit(w, audit) })
 		}
-		if err == nil && !isClean(audit) {
+		if err == nil && audit.Failure() != "" {
 			return exitError{code: exitFailed}
 		}
 		return err
 	})
-}
-
-// isClean reports whether an audit has left nothing for the operator to do.
-func isClean(audit *ferryv1.AuditRoutesResponse) bool {
-	return len(audit.Unanswered) == 0 &&
-		!slices.ContainsFunc(audit.Wrong, func(r *ferryv1.WrongRoute) bool { return !r.Repaired }) &&
-		!slices.ContainsFunc(audit.WrongRecords, func(r *ferryv1.WrongRecord) bool { return !r.Repaired })
 }
 
 func showAudit(w io.Writer, audit *ferryv1.AuditRoutesResponse) {

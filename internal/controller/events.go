@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // ListEvents lists who changed what and when, and each move's notice and outcome.
@@ -35,6 +36,9 @@ func (t *term) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, request)
 		}
 		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
+		command.VMs = func(yield func(fleet.VM) bool) {
+			t.Fleet.All()(func(vm fleet.VM, _ string) bool { return yield(vm) })
+		}
 		received := time.Now()
 		err = t.Events.Record(ctx, command, func() (any, error) {
 			if submit, isOrder := request.Any().(*ferryv1.SubmitJobRequest); isOrder {

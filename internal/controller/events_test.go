@@ -52,3 +52,11 @@ func TestASlowWriteOfAnOrdersEventCountsAgainstItsDeadline(t *testing.T) {
 		t.Errorf("the order's event took %v to store, and its deadline is counted from %v ago", delay, waited)
 	}
 }
+
+// Bug 969.
+func TestAStandbySendsAWatcherToTheLeader(t *testing.T) {
+	standby := &term{controller: &Controller{}}
+	if err := standby.WatchJob(t.Context(), &ferryv1.WatchJobRequest{Id: "job"}, nil); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a standby answers %v", err)
+	}
+}

@@ -59,6 +59,9 @@ func (t *term) coverSchedules(ctx context.Context) error {
 
 // WatchJob follows a job to its end.
 func (t *term) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
+	if t.Term == nil {
+		return notLeading(t.controller.self.Name)
+	}
 	return t.Jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })
 }
 

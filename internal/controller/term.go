@@ -131,6 +131,9 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	if t.Events, err = events.Open(ctx, c.ledger, c.self.Name); err != nil {
 		return err
 	}
+	if inherited.EverForgot() {
+		t.Events.NoteStoreForgot()
+	}
 	background.Go(func() { t.Events.Run(c.fleet.VM, c.Webhooks) })
 	if t.Jobs, err = jobs.Resume(ctx, c.ledger, c.fleet, c.authority, t.Checkpoints, t.Events, c.routes, t.Disks.Reassign); err != nil {
 		return err

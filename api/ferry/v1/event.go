@@ -37,3 +37,25 @@ func (r *AdoptDomainsResponse) Failure() string {
 	reason, _, _ := strings.Cut(r.Failures[names[0]], "\n") // the rest is advice for the caller
 	return fmt.Sprintf("adopted %d of %d; %s was not: %s", len(r.Vms), len(r.Vms)+len(names), names[0], reason)
 }
+
+// Failure names the first VM that was left, and is empty if none was.
+func (r *EvacuateHostResponse) Failure() string {
+	if len(r.GetLeft()) == 0 {
+		return ""
+	}
+	reason, _, _ := strings.Cut(r.Left[0].Reason, "\n")
+	return fmt.Sprintf("booted %d of %d; %s was left: %s", len(r.Vms), len(r.Vms)+len(r.Left), r.Left[0].Subject, reason)
+}
+
+// Failure is empty if the audit has left nothing for the operator to do.
+func (r *AuditRoutesResponse) Failure() string {
+	switch {
+	case slices.ContainsFunc(r.GetWrongRecords(), func(w *WrongRecord) bool { return !w.Repaired }):
+		return "a wrong record was not repaired"
+	case slices.ContainsFunc(r.GetWrong(), func(w *WrongRoute) bool { return !w.Repaired }):
+		return "a wrong route was not repaired"
+	case len(r.GetUnanswered()) > 0:
+		return r.Unanswered[0] + " did not answer"
+	}
+	return ""
+}

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 const commandDraft = "command/"
@@ -31,6 +34,7 @@ type Command struct {
 	Author  string
 	Method  string
 	Request proto.Message
+	VMs     iter.Seq[fleet.VM] // the whole fleet's; may be nil
 }
 
 // Record carries out a command by calling do, and appends its event. It does not call do
@@ -52,10 +56,14 @@ func (l *Log) Record(ctx context.Context, c Command, do func() (response any, er
 	}
 
 	outcome, reason := outcomeOf(response, err)
+	spansTenants := drafts[0].Details["tenant"] != drafts[len(drafts)-1].Details["tenant"]
 	l.mu.Lock()
 	for i, draft := range drafts {
 		draft.Outcome = outcome
 		draft.Reason = clip(reason)
+		if reason != "" && spansTenants { // the reason may name another tenant's VM
+			delete(draft.Details, "tenant")
+		}
 		l.add(draft)
 		l.setDraft(key(i), nil)
 	}
@@ -101,16 +109,48 @@ func outcomeOf(response any, err error) (outcome, reason string) {
 // drafts describes any request by its fields, so that a new call needs no code here. A
 // request that names very many subjects takes several events.
 func (c Command) drafts() (drafts []*ferryv1.Event) {
-	whole := &ferryv1.Event{Details: map[string]string{}}
+	whole := &ferryv1.Event{Time: timestamppb.Now(), Author: c.Author, Kind: c.kind(), Details: map[string]string{}}
 	describe(whole, c.Request.ProtoReflect())
-	groups := slices.Collect(slices.Chunk(whole.Subjects, maxSubjects))
-	if len(groups) == 0 {
-		groups = append(groups, nil)
+	if len(whole.Subjects) == 0 {
+		return []*ferryv1.Event{whole}
 	}
-	for _, subjects := range groups {
-		drafts = append(drafts, &ferryv1.Event{Time: timestamppb.Now(), Author: c.Author, Kind: c.kind(), Subjects: subjects, Details: whole.Details})
+	for tenant, all := range fleet.InOrder(c.subjectsByTenant(whole)) {
+		for subjects := range slices.Chunk(all, maxSubjects) {
+			draft := &ferryv1.Event{Time: whole.Time, Author: whole.Author, Kind: whole.Kind, Subjects: subjects, Details: maps.Clone(whole.Details)}
+			if tenant != "" {
+				draft.Details["tenant"] = tenant
+			}
+			drafts = append(drafts, draft)
+		}
 	}
 	return drafts
+}
+
+// subjectsByTenant finds the tenants of the VMs and groups that a command names. Any other subject goes under "".
+func (c Command) subjectsByTenant(event *ferryv1.Event) map[string][]string {
+	if _, named := event.Details["tenant"]; named || c.VMs == nil || !strings.HasPrefix(event.Kind, "vm.") || event.Kind == "vm.create" || event.Kind == "vm.adopt" {
+		return map[string][]string{"": event.Subjects}
+	}
+	tenants := map[string]map[string]bool{}
+	for _, subject := range event.Subjects {
+		tenants[subject] = map[string]bool{}
+	}
+	for vm := range c.VMs {
+		for _, name := range []string{vm.Name, "vm/" + vm.Name, vm.Group, "group/" + vm.Group} {
+			if found := tenants[name]; found != nil {
+				found[vm.Tenant] = true
+			}
+		}
+	}
+	byTenant := map[string][]string{}
+	for _, subject := range event.Subjects {
+		tenant := ""
+		if found := slices.Collect(maps.Keys(tenants[subject])); len(found) == 1 {
+			tenant = found[0]
+		}
+		byTenant[tenant] = append(byTenant[tenant], subject)
+	}
+	return byTenant
 }
 
 // describe puts the fields that are set in a message into an event.

@@ -120,13 +120,22 @@ func Open(term context.Context, store *ledger.Client, leader string) (*Log, erro
 		l.durable = l.durable.under(incarnation)
 	}
 	if restored {
-		l.add(&ferryv1.Event{Author: Ferry, Kind: "store.restore", Reason: "the store has begun again, and may have lost the latest events and changes"})
+		l.add(restoreEvent)
 	}
 	for _, document := range drafts {
 		l.inherit(document, restored)
 	}
 	l.add(&ferryv1.Event{Author: Ferry, Kind: "controller.lead", Subjects: []string{leader}})
 	return l, nil
+}
+
+var restoreEvent = &ferryv1.Event{Author: Ferry, Kind: "store.restore", Reason: "the store has begun again, and may have lost the latest events and changes"}
+
+// NoteStoreForgot records a wipe, which Open cannot tell from a new cluster.
+func (l *Log) NoteStoreForgot() {
+	if l.opened == 0 {
+		l.Add(restoreEvent)
+	}
 }
 
 // inherit takes over a draft from an earlier leader.

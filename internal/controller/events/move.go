@@ -194,10 +194,10 @@ func (l *Log) NoteDamaged(vms []fleet.VM) {
 }
 
 // NoteCheck appends the result of a memory check that has come after its move had ended.
-func (l *Log) NoteCheck(vm, job string, move *ferryv1.Attempt) {
+func (l *Log) NoteCheck(vm fleet.Spec, job string, move *ferryv1.Attempt) {
 	event := &ferryv1.Event{
-		Author: Ferry, Kind: "vm.checked", Subjects: []string{vm},
-		Details: map[string]string{"move": move.Id, "job": job, "memory": move.MemoryCheck},
+		Author: Ferry, Kind: "vm.checked", Subjects: []string{vm.Name},
+		Details: map[string]string{"tenant": vm.Tenant, "move": move.Id, "job": job, "memory": move.MemoryCheck},
 	}
 	if move.MemoryCheck == ferryv1.MemoryDamaged {
 		event.Reason = missedWrite

@@ -94,7 +94,7 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	case job.JobRevised:
 		r.events.NoteRevisedJob(a.Job.Summary(now))
 	case job.CheckReported:
-		r.events.NoteCheck(a.Task.VM.Name, a.Task.Parent.ID(), a.Attempt)
+		r.events.NoteCheck(a.Task.VM, a.Task.Parent.ID(), a.Attempt)
 	case job.WarnOfSlowHost:
 		slog.Warn("a host receives slowly, and moves will avoid it until it is faster", "host", a.Host, "rate", a.Rate.String())
 	default:

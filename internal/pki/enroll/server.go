@@ -271,6 +271,9 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 	if holder == daemon.Caller(ctx) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("revoking yourself could leave the cluster with no operator; join another operator, and revoke as that one"))
 	}
+	if holder == s.Identity.Peer { // only a controller can let one join again, so the client must find another that works
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s does not revoke itself, which could leave the cluster with no controller; start or join another controller first", holder))
+	}
 	if !req.Force {
 		if err := s.checkKnown(ctx, holder); err != nil {
 			return nil, unavailable(err)

@@ -1,0 +1,14 @@
+# Bug 968: revoking the last controller ends the control plane
+
+**Fixed.** An independent review of clients found it, by following SECURITY.md after a supposed break-in.
+
+**How it showed.** `ferry revoke` accepted both controllers in turn. Only a controller can let one join again, so no command worked. The runbook's way back for an intruder's revocations needs a restore.
+
+**Cause.** `Revoke` guarded only against revoking its caller.
+
+**Fix.** A controller does not revoke itself, and answers `unavailable`, so that any client asks the next. A revocation therefore succeeds only through another controller that still works.
+Two revocations at the same instant, each through the other's controller, can still both succeed. Nothing guards a majority of the store's members, whose names the controllers do not know.
+
+**Cost.** A cluster with one controller must join a second before it revokes the first.
+
+**Test.** `TestTheLastControllerIsNotRevoked`.
