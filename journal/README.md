@@ -604,6 +604,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 817: a restore leaves the route of an external VM that was replaced](bug-817-an-orphan-route-after-a-restore.md) | Fixed. |
 | [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Open. |
 | [Bug 960: a start parts a VM from a local disk that has never moved](bug-960-a-start-parts-a-vm-from-its-disk.md) | Fixed. |
+| [Bug 968: revoking the last controller ends the control plane](bug-968-revoking-the-last-controller.md) | Fixed. |
+| [Bug 969: a standby resets a watcher's stream](bug-969-a-watcher-at-a-standby.md) | Fixed. |
+| [Bug 971: events mislead about failures, tenants and wipes](bug-971-events-that-mislead.md) | Fixed. |
 
 ## Writing an entry
 
