@@ -10,8 +10,11 @@ Fixed. An independent review of the promises found it.
 
 A replaced CD is no obstacle, nor is a disk that an edit has taken out of the next boot. Running all of a destination's checks on the domain's own host was considered: it would refuse to reboot domains that merely cannot move.
 
-**Cost.** One more call to the agent for each reboot. A backing file that was replaced by an equal copy is refused too, and needs `ferry vm stop` and `ferry vm start`.
+**During the shutdown.** That left an image which is replaced after the check. The agent now notes the files that passed, under the record's sequence. The reboot or restart asks again
+once the guest is off, before it copies or boots anything. If a path leads elsewhere, the domain stays stopped, and the command says why. `ferry vm start` makes no such check, since replacing a stopped domain's image is ordinary work.
 
-**What is left.** An image that is replaced while the guest shuts down goes unnoticed. An agent of 8d6a4501 makes no such check.
+**Cost.** Two more calls to the agent for each reboot. A backing file that was replaced by an equal copy is refused too, and needs `ferry vm stop` and `ferry vm start`.
 
-**Test.** `TestADomainThatCouldNotBootAgainIsLeftRunning`, which failed without the fix.
+**What is left.** libvirt opens an image by its path, so a rename in the moment between the last check and that is not seen. An agent of 8d6a4501 makes no such check.
+
+**Tests.** `TestADomainThatCouldNotBootAgainIsLeftRunning` and `TestNoRebootBootsAnImageThatWasReplacedDuringItsShutdown` each failed without its fix.

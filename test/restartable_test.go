@@ -38,3 +38,20 @@ func TestADomainThatCouldNotBootAgainIsLeftRunning(t *testing.T) {
 	l.expect(0, reboot)
 	here.awaitTicks("db")
 }
+
+// Bug 800. The guest ignores its power button, so the test decides when the shutdown ends.
+func TestNoRebootBootsAnImageThatWasReplacedDuringItsShutdown(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	image := l.image("db.raw", 'A')
+	here.adopt(diskXML(image, "raw", "vda", ""))
+	rebooted := make(chan result, 1)
+	go func() { rebooted <- l.try("vm", "reboot", "db", "--timeout", "5m") }()
+	l.eventually("the shutdown has begun", func() bool { return l.countInLogs("r0h0*", "has been told to shut down") > 0 })
+	here.sh("mv %s %[1]s.true; mv %s %[1]s; virsh destroy db", image, l.image("stale.raw", 'B'))
+	if r := <-rebooted; r.code == 0 || !strings.Contains(r.String(), "replaced") || strings.Contains(here.console("db"), "B") {
+		t.Fatalf("the reboot has not stopped at the stale image: %v", r)
+	}
+	here.sh("mv %s.true %[1]s", image)
+	l.expect(0, "vm start db --at r0h0")
+	here.awaitTicks("db")
+}

@@ -33,6 +33,11 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	}
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
 	answer := &agentv1.ShowDefinitionResponse{Version: version}
+	if req.Msg.ToRestart {
+		if err := a.checkRestartable(ctx, record.VM); err != nil {
+			answer.ObstacleToRestart = err.Error()
+		}
+	}
 	if errors.Is(err, domain.ErrNoDefinition) {
 		if err = nil; len(req.Msg.Saved) > 0 {
 			answer.Refreshed, err = a.domains.RefreshFirmware(ctx, record.VM.Spec, req.Msg.Saved)
@@ -50,19 +55,14 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)
 	}
 	answer.Definition = d
-	if req.Msg.ToRestart {
-		if err := a.checkRestartable(ctx, record.VM.Spec); err != nil {
-			answer.ObstacleToRestart = err.Error()
-		}
-	}
 	return reply(answer, nil)
 }
 
 // arrivalInterval is how often checkRestartable looks at disks that have just arrived.
 const arrivalInterval = 50 * time.Millisecond
 
-// checkRestartable fails if a running domain could boot nowhere after a shutdown, or only from other disks than its own.
-func (a *api) checkRestartable(ctx context.Context, vm fleet.Spec) error {
+// checkRestartable fails if a domain could boot nowhere after a shutdown, or only from other disks than its own.
+func (a *api) checkRestartable(ctx context.Context, vm fleet.VM) error {
 	for {
 		known, _ := a.disks.Find(vm.DisksID())
 		if known.Label.State != handover.DiskArrived {

@@ -262,6 +262,9 @@ func (d *Driver) takeDefinition(ctx context.Context, p *pursuit) (spec fleet.Spe
 	if p.definition, why, err = d.definitionOf(ctx, p, true); err != nil {
 		return spec, err
 	}
+	if err := d.checkDisksWereKept(ctx, p); err != nil {
+		return spec, err
+	}
 	if p.mayBeOutdated && p.goal.Ends { // a transient domain has lost its definition in this shutdown
 		next, _ := d.forecastHost(ctx, p.vm.VM, p.goal)
 		if err := d.checkSavedDefinition(ctx, cmp.Or(next, p.vm.Host), p); err != nil {
@@ -278,4 +281,12 @@ func (d *Driver) takeDefinition(ctx context.Context, p *pursuit) (spec fleet.Spe
 		return spec, outcome.Refusef("%s cannot boot: %w", spec.Name, err)
 	}
 	return spec, nil
+}
+
+func (d *Driver) obstacleToRestart(ctx context.Context, vm fleet.VM) (string, error) {
+	shown, err := d.Fleet.AgentOf(vm.Host).ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, ToRestart: true}))
+	if err != nil {
+		return "", outcome.FromAgent("check that "+vm.Name+" could boot", vm.Host, err)
+	}
+	return shown.Msg.ObstacleToRestart, nil
 }

@@ -76,11 +76,26 @@ func (d *Driver) carryDisks(ctx context.Context, p *pursuit) error {
 	if p.goal.Job == "" || p.goal.At == "" || p.vm.Host != p.goal.From || !p.vm.IsShutDown() || !d.Disks.MustCopy(ctx, p.vm.VM, p.goal.At) {
 		return nil
 	}
+	if err := d.checkDisksWereKept(ctx, p); err != nil {
+		return err
+	}
 	defer p.allowForGrace()
 	if err := d.Disks.Reassign(ctx, p.vm.VM, p.goal.At, jobs.Terms{Copying: func(fleet.Bytes) {}}); err != nil {
 		return err
 	}
 	return d.observe(ctx, p)
+}
+
+// checkDisksWereKept fails if a disk of a domain was replaced while this reboot or restart shut it down.
+func (d *Driver) checkDisksWereKept(ctx context.Context, p *pursuit) error {
+	if p.vm.Hypervisor != fleet.Libvirt || !p.told && !p.goal.MayStay || d.isGone(p.vm.Host) {
+		return nil
+	}
+	obstacle, err := d.obstacleToRestart(ctx, p.vm.VM)
+	if obstacle != "" {
+		return outcome.Refusef("on %s, %s", p.vm.Host, obstacle)
+	}
+	return err
 }
 
 // giveUpDestination widens a restart's choice of hosts after a failed try. A VM that has been shut

@@ -144,9 +144,11 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	})
 }
 
-// CheckRestartable fails if a running domain could not boot again from the disks that it has open.
-func (c Config) CheckRestartable(ctx context.Context, vm fleet.Spec) error {
-	return c.withDaemon(ctx, vm, (*libvirt.Conn).CheckRestartable)
+// CheckRestartable fails if a domain could not boot again from the disks that it has open, or had until its shutdown.
+func (c Config) CheckRestartable(ctx context.Context, vm fleet.VM) error {
+	return c.withDaemon(ctx, vm.Spec, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		return daemon.CheckRestartable(domain, vm.Sequence)
+	})
 }
 
 func yetToCome(string) string { return "" }

@@ -294,12 +294,17 @@ func (d Disks) TryLocks() (err error) {
 }
 
 func (d Disks) checkPath(file File) error {
-	stat, err := d.User.stat(file.Path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err != nil || file.Inode != 0 && stat.Ino != file.Inode || file.Device != "" && nameOfDevice(stat) != file.Device {
+	replaced, err := d.isReplaced(file)
+	if replaced {
 		return fmt.Errorf("%s has been replaced during the move; put the domain's own disk back at that path", file.Path)
 	}
-	return nil
+	return err
+}
+
+func (d Disks) isReplaced(file File) (bool, error) {
+	stat, err := d.User.stat(file.Path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, err
+	}
+	return err != nil || file.Inode != 0 && stat.Ino != file.Inode || file.Device != "" && nameOfDevice(stat) != file.Device, nil
 }

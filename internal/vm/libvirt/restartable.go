@@ -2,18 +2,31 @@ package libvirt
 
 import (
 	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // CheckRestartable fails if a running domain's next boot would lack a file, or would find another
 // in the place of a disk that the guest is writing. QEMU may then hold the only true copy of that disk.
-func (c *Conn) CheckRestartable(domain virt.Domain) error {
-	if active, err := c.DomainIsActive(domain); err != nil || active == 0 {
+//
+// The caller numbers the domain's runs. Once a run that has passed this check has ended, the
+// check fails if one of those disks has been replaced since.
+func (c *Conn) CheckRestartable(domain virt.Domain, run uint32) error {
+	if active, err := c.DomainIsActive(domain); err != nil && !virt.IsNotFound(err) {
 		return err
+	} else if active == 0 {
+		return c.daemon.checkLastDisks(domain, run)
 	}
 	text, errText := c.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
 	next, errNext := Parse(text)
@@ -28,10 +41,54 @@ func (c *Conn) CheckRestartable(domain virt.Domain) error {
 		return fmt.Errorf("its next boot would fail: %w", err)
 	}
 	files, err := c.pathsOf(c.withWritableDisks(running, kept))
-	for _, file := range files {
-		err = cmp.Or(err, user.checkOpen(pid, file.Path))
+	if err != nil {
+		return err
 	}
-	return err
+	for i, file := range files {
+		stat, err := user.stat(file.Path)
+		if err := cmp.Or(err, user.checkOpen(pid, file.Path)); err != nil {
+			return err
+		}
+		if stat.Mode&unix.S_IFMT == unix.S_IFBLK {
+			files[i].Device = nameOfDevice(stat)
+		} else {
+			files[i].Inode = stat.Ino
+		}
+	}
+	return c.daemon.noteLastDisks(domain, lastDisks{run, Disks{Files: files, User: user}})
+}
+
+// lastDisks are those that a run of a domain had open when it was last checked.
+type lastDisks struct {
+	Run uint32 `json:"run"`
+	Disks
+}
+
+func (d Daemon) lastDisksPath(domain virt.Domain) string {
+	return filepath.Join(filepath.Dir(string(d)), "ferry-last-disks", uuid.UUID(domain.UUID).String())
+}
+
+func (d Daemon) noteLastDisks(domain virt.Domain, last lastDisks) error {
+	path := d.lastDisksPath(domain)
+	text, _ := json.Marshal(last) // of plain fields, so it cannot fail
+	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, text))
+}
+
+func (d Daemon) checkLastDisks(domain virt.Domain, run uint32) error {
+	var last lastDisks
+	text, err := os.ReadFile(d.lastDisksPath(domain))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := cmp.Or(err, json.Unmarshal(text, &last)); err != nil || last.Run != run {
+		return err
+	}
+	for _, file := range last.Files {
+		if replaced, err := last.isReplaced(file); err != nil || replaced {
+			return cmp.Or(err, fmt.Errorf("%s has been replaced while the guest shut down, and may lack its writes; put the domain's own disk back at that path", file.Path))
+		}
+	}
+	return nil
 }
 
 // findBootFiles returns the paths of a definition's disks. It fails if one that is not optional is
