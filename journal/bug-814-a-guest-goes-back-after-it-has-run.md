@@ -9,6 +9,7 @@ When that QEMU later ended, the source resumed its old memory and its old disk. 
 
 **Cost.** A daemon that has read Finish, drops it and ends QEMU leaves the domain in doubt, where it went back before.
 
-**What is left.** By reading, a full `/run/libvirt` can also leave the phase at `prepare`, if libvirtd then dies too.
+**A full `/run/libvirt`.** libvirt goes on if it cannot save a phase. So the phase counts only if that directory had 4 MiB and 64 inodes free, both before Finish and after the daemon's death,
+and if the keeper has heard of no resume. That costs one `statfs` in the pause. A directory that fills up and is emptied again within those milliseconds would still go unnoticed.
 
-**Test.** `TestAPhaseProvesNothingWhileItsDaemonLives`.
+**Tests.** `TestAPhaseProvesNothingWhileItsDaemonLives` and `TestAPhaseProvesNothingIfItsDaemonHadNoRoomForTheNext`. The second failed without its fix. No test fills the directory under a real libvirtd.

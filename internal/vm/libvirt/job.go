@@ -61,7 +61,21 @@ func (d Daemon) DiedBeforeFinish(name string) bool {
 			return false
 		}
 	}
-	return d.Arrival(name) == Prepared
+	return d.Arrival(name) == Prepared && d.CanSavePhases()
+}
+
+// roomForPhases is a guess at what all of a host's domains may need at once. A status takes about 20 kB.
+const roomForPhases, filesForPhases = 4 << 20, 64
+
+// CanSavePhases reports whether the daemon has room to save the status of a domain. If it has
+// not, it only logs that and goes on, so a phase in its file may be an earlier one.
+func (d Daemon) CanSavePhases() bool {
+	var system unix.Statfs_t
+	if unix.Statfs(d.pidFiles(), &system) != nil || system.Flags&unix.ST_RDONLY != 0 {
+		return false
+	}
+	// A total of zero means that there is no limit.
+	return (system.Blocks == 0 || system.Bfree*uint64(system.Bsize) >= roomForPhases) && (system.Files == 0 || system.Ffree >= filesForPhases)
 }
 
 // HandOnArrival is for a daemon that has died with a destination's job open. The next would end that QEMU. This
