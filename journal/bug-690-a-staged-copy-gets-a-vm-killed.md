@@ -16,6 +16,7 @@ stops as it exits. The kernel picks no other victim meanwhile, for up to two sec
 
 - The guard and the agent race for one token, an eventfd. The agent takes it just before the commit. If the guard was first, the copy is discarded and the source keeps the VM. So no guest runs on punched memory.
 - A guard lasts as long as the copy's keeper, even if its agent dies. It holds a lock on the memfd, and the next agent makes a spare of that memory only once it has the lock.
+- The agent replaces a guard that is killed, after 100 ms, and gives the next one the same token (`TestAGuardThatIsKilledIsReplaced`).
 - A staged domain's memory moves into its QEMU, so the agent makes that QEMU a first victim until the commit.
 
 | Tried | Result |
@@ -32,7 +33,7 @@ Two processes for each staged copy or spare, and ballast of a 32nd of its size, 
 
 ## What is left
 
-- A copy of less than 64 MiB has no guard. Nor has one whose guard was killed or may not trace, which the agent logs.
+- A copy of less than 64 MiB has no guard. Nor has one whose guard may not trace, which the agent logs, or whose guard and agent are both dead.
 - If other programs take the ballast before a waiting write has ended, the guard is stuck, and the kernel picks another victim after two seconds.
 - It was tested in memory cgroups, and never on a whole host that ran out. The domain's test kills the bait itself.
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/exec"
 	"strconv"
 	"sync"
 
@@ -33,6 +34,7 @@ type Guard struct {
 
 	linkMu sync.Mutex
 	link   *ipc.Conn // to the process
+	holder *os.File  // as last given to Follow
 }
 
 // Memory is what a Guard guards. The caller still owns its files.
@@ -52,44 +54,77 @@ func NewGuard(ctx context.Context, m Memory, log *slog.Logger) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the memory of %s for its guard: %w", m.VM, err)
 	}
-	defer file.Close()
 	token, err := unix.Eventfd(1, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
+		file.Close()
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	link, guardsEnd, err := ipc.Pair()
+	g := &Guard{token: os.NewFile(uintptr(token), "token"), freed: make(chan struct{})}
+	ctx, g.close = context.WithCancel(ctx)
+	context.AfterFunc(ctx, g.hangUp)
+	m.File = file
+	process, err := g.start(ctx, m)
 	if err != nil {
-		unix.Close(token)
-		return nil, err
-	}
-	defer guardsEnd.Close()
-	g := &Guard{token: os.NewFile(uintptr(token), "token"), link: link, freed: make(chan struct{})}
-	cmd := hypervisor.Self(guardName, m.VM)
-	cmd.Args = append(cmd.Args, strconv.FormatInt(int64(m.Size), 10))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
-	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
-	cmd.ExtraFiles = []*os.File{file, g.token, guardsEnd}
-	if err := cores.Start(cmd); err != nil {
-		link.Close()
-		g.token.Close()
+		file.Close()
+		g.close()
 		return nil, fmt.Errorf("start the guard of %s's memory: %w", m.VM, err)
 	}
-	ctx, g.close = context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() {
-		g.linkMu.Lock()
-		defer g.linkMu.Unlock()
-		link.Close()
-		g.token.Close()
-	})
 	go func() {
-		err := cmd.Wait()
-		if !g.undecided() {
+		err := process.Wait()
+		for process.ProcessState.ExitCode() == killed && g.undecided() && wait.For(ctx, restartDelay) {
+			if process, err = g.start(ctx, m); err != nil {
+				break
+			}
+			err = process.Wait()
+		}
+		if file.Close(); !g.undecided() {
 			close(g.freed)
 		} else if ctx.Err() == nil {
 			log.Warn("the guard of a copy's memory has ended, so the copy cannot give way if the host runs out of memory", "vm", m.VM, "error", err)
 		}
 	}()
 	return g, nil
+}
+
+// killed is the exit code of a process that a signal has ended.
+const killed = -1
+
+// start gives the Guard a process, in place of any that has ended.
+func (g *Guard) start(ctx context.Context, m Memory) (*exec.Cmd, error) {
+	g.linkMu.Lock()
+	defer g.linkMu.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	link, guardsEnd, err := ipc.Pair()
+	if err != nil {
+		return nil, err
+	}
+	defer guardsEnd.Close()
+	if g.link != nil {
+		g.link.Close()
+	}
+	if g.link = link; g.holder != nil {
+		if err := link.Send(struct{}{}, g.holder); err != nil {
+			return nil, err
+		}
+	}
+	cmd := hypervisor.Self(guardName, m.VM)
+	cmd.Args = append(cmd.Args, strconv.FormatInt(int64(m.Size), 10))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+	cmd.ExtraFiles = []*os.File{m.File, g.token, guardsEnd}
+	return cmd, cores.Start(cmd)
+}
+
+func (g *Guard) hangUp() {
+	g.linkMu.Lock()
+	defer g.linkMu.Unlock()
+	if g.link != nil {
+		g.link.Close()
+	}
+	g.holder.Close()
+	g.token.Close()
 }
 
 // openLocked opens a file again, and takes a lock that lasts as long as any process has the result.
@@ -115,7 +150,15 @@ func (g *Guard) Follow(holder *os.File) error {
 	}
 	g.linkMu.Lock()
 	defer g.linkMu.Unlock()
-	return g.link.Send(struct{}{}, holder)
+	if err := g.link.Send(struct{}{}, holder); err != nil {
+		return err
+	}
+	kept, err := unix.FcntlInt(uintptr(ipc.Descriptor(holder)), unix.F_DUPFD_CLOEXEC, 0)
+	if err == nil {
+		g.holder.Close()
+		g.holder = os.NewFile(uintptr(kept), "holder")
+	}
+	return os.NewSyscallError("dup", err)
 }
 
 // Freed is closed once the memory has been freed. It means nothing after Keep or Close.

@@ -62,6 +62,24 @@ func TestMemoryIsFreedWhenTheBaitIsKilled(t *testing.T) {
 	}
 }
 
+// Bug 690.
+func TestAGuardThatIsKilledIsReplaced(t *testing.T) {
+	region, guard, first := guarded(t)
+	must.Do(t, unix.Kill(must.Get(must.Get(procfs.NewProc(first.Pid)).Stat()).PPID, unix.SIGKILL))
+	bait := first
+	for bait.Pid == first.Pid {
+		bait = oomtest.Bait(t, t.Name())
+	}
+	if held := must.Get(region.Allocated()); held != fleet.MiB {
+		t.Errorf("the death of its guard has left the file %v", held)
+	}
+	bait.Kill()
+	awaitEnd(t, guard)
+	if held := must.Get(region.Allocated()); held != 0 {
+		t.Errorf("the file holds %v", held)
+	}
+}
+
 func TestMemoryThatIsKeptIsNeverFreed(t *testing.T) {
 	region, guard, bait := guarded(t)
 	must.Do(t, guard.Keep())

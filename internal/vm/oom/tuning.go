@@ -18,6 +18,9 @@ const (
 	// earlierGuardTimeout is for the guard of an earlier agent, which ends milliseconds after its holder.
 	earlierGuardTimeout = 10 * time.Second
 
+	// restartDelay comes before a guard that was killed is replaced. It is a guess.
+	restartDelay = 100 * time.Millisecond
+
 	// freeingPiece is how much is freed at once. The kernel unmaps all of a piece before it frees any.
 	freeingPiece = 16 * fleet.MiB
 )
