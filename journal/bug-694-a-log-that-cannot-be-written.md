@@ -10,13 +10,15 @@ The host died, the share was mended, and the evacuation booted the old image.
 | Option | Result |
 | --- | --- |
 | **Distrust a log whose inode has changed since its last entry** | Built. Protecting a file, or lifting that, leaves its change time after its modification time. That covers `chattr`, `chmod` and `chown`. |
+| **Have the keeper withdraw the log** | Built. The agent notes which images the domain had at its mark. If libvirt's status names a new one, and the mark is still last, the keeper deletes the log. It tries each second until the share lets it. |
 | Reserve room in the log, for a full share | Not built. A log holds one short mark, so the next entry fits in a block that it already has. A server that copies on write would gain nothing from a reserve. |
 | Search for the new image | Not built. It can be on the dead host's own drive. |
 | Distrust every log after an outage of the agent | Not built. A host that is cut off and then fenced looks the same, so most evacuations would be refused. |
 
-**What stays.** An export that turns read-only, or that fails writes with an I/O error, leaves no trace in the log. A live agent replaces the ledger's definition within seconds, so the agent must be down too.
-One thing is left to try: the domain's keeper could withdraw the mark through another share.
+**What stays.** The agent must be down, and the share must fail every write from the pivot until the host dies, or the keeper be dead too. The host can then change nothing that outlives it,
+so the survivors see the same bytes with and without the pivot. Only a second share or the keeper's own connection to the store could carry the news, and neither need exist.
 
 **Cost.** If you change a log's owner or mode while its agent is down, the domain needs `--new-disk`. A live agent makes a new log.
 
-**Tests.** `TestNoEvacuationTrustsALogThatWasWriteProtected` failed without the fix, and the review's script passes with it. `TestNoEvacuationTrustsALogThatHasMissedAnEntry` is marked, and imitates the rest.
+**Tests.** `TestNoEvacuationTrustsALogThatWasWriteProtected` failed without the fix, and the review's script passes with it. `TestAKeeperWithdrawsALogThatHasMissedAnEntry` failed without the keeper's part.
+`TestNoEvacuationTrustsALogThatHasMissedAnEntry` is marked, and imitates the rest.

@@ -79,11 +79,23 @@ func TestNoEvacuationTrustsALogThatWasWriteProtected(t *testing.T) {
 	l.expect(1, "host evacuate r0h0 --fenced", "QEMU may have been unable to write it")
 }
 
-// The rest of bug 694. The log is left as storage that fails each write would leave it.
+// Bug 694. The log is left as storage would leave it that has failed each write for a while.
+func TestAKeeperWithdrawsALogThatHasMissedAnEntry(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	log := here.adoptOnOldShare()
+	here.kill(here.pids(l.bin)...)
+	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -cs $size %[1]s", log, l.shared)
+	soon(func() bool { return !here.succeeds("test -e %s", log) })
+	here.powerOff()
+	l.expect(1, "host evacuate r0h0 --fenced", "may lack the image with its last writes")
+}
+
+// The rest of bug 694. The log is left as storage that fails each write would leave it. The keeper
+// is killed too, since such storage would fail its deletion of the log.
 func TestNoEvacuationTrustsALogThatHasMissedAnEntry(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	log := here.adoptOnOldShare()
-	here.kill(here.pids(l.bin)...)
+	here.kill(here.pids(l.bin, "ferry-")...)
 	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -s $size %[1]s", log, l.shared)
 	here.powerOff()
 	bug := knownbug.Expect(t, 694, "its older image")

@@ -6,13 +6,17 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// witnessEdits keeps an evacuation from dropping an edit that was made while no agent ran. It never returns.
+// witnessEdits keeps an evacuation from dropping an edit, or a switch of images, that was made
+// while no agent ran. It never returns.
 func (k *domainKeeper) witnessEdits() {
-	var witness libvirt.EditWitness
+	var edits libvirt.EditWitness
+	var images libvirt.ImageWitness
 	for range time.Tick(editInterval) {
 		k.mu.Lock()
 		n := k.note
 		k.mu.Unlock()
-		witness.Look(n.Config.Adoptions(), libvirt.Marker{Name: n.Spec.Name, UUID: n.Spec.Domain.UUID})
+		adoptions, domain := n.Config.Adoptions(), libvirt.Marker{Name: n.Spec.Name, UUID: n.Spec.Domain.UUID}
+		edits.Look(adoptions, domain)
+		images.Look(n.Config.Daemon, adoptions, domain)
 	}
 }

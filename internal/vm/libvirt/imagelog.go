@@ -130,7 +130,7 @@ func (h thisHost) checkImagesAreLatest(p Portable, d *Definition, fromEarlierHos
 	case p.Log.Mark == "":
 		doubt = "its QEMU kept no log of the images that it opened: " + cmp.Or(p.Log.Failure, "none was asked for")
 	case errors.Is(err, os.ErrNotExist):
-		doubt = p.Log.Path + " is gone, so it may have been started again since its definition was saved"
+		doubt = p.Log.Path + " is gone, so it may have been started again, or switched images, since its definition was saved"
 	case err != nil:
 		doubt = err.Error()
 	case mark != p.Log.Mark:
@@ -175,6 +175,9 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 		log.Mark, err = l.markAt(log.Path, host, domain, before)
 	} else if !virt.IsNotFound(err) { // a transient domain that has just ended needs its log for its next boot
 		err = cmp.Or(l.end(host, domain), err)
+	}
+	if err == nil && log.Mark != "" {
+		_ = l.Adoptions.noteMarked(c.daemon, Marker{Name: domain.Name, UUID: before.UUID()}, log.Mark) // it may be shut off
 	}
 	if nvram := before.nvramPath(); err == nil && log.Path != "" {
 		if nvram != "" && host.IsShared(nvram) {
