@@ -14,8 +14,8 @@ A host without a label makes one when a domain is adopted from another host. Whi
 It costs each boot of a labelled domain one question to libvirt, and one write of the label.
 
 At first, a domain that was released, carried by hand to a new host, and adopted anew got no label, so the next census would have preferred the old host's. An adoption now asks the hosts for their labels,
-for up to 2 s, and outranks any that it finds for its domains. A host that does not answer in time can still get a later boot refused, until its label is deleted.
-Labelling every adopted domain was considered, and would leave more old labels behind. `TestADomainThatIsAdoptedAnewOutranksTheDiskThatItHasLeft` failed without that fix, and has passed once.
+for up to 2 s, and outranks any that it finds for its domains. If any host does not answer in time, every adopted domain that has local disks gets a label
+(`TestADomainThatIsAdoptedAnewOutranksTheDiskOfASilentHost`). Always doing that was considered, and would leave more old labels behind. `TestADomainThatIsAdoptedAnewOutranksTheDiskThatItHasLeft` failed without that fix, and has passed once.
 
 `TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn` and `TestSupersedeKeepsACopyThatAnOperatorGaveUp` show it.
 The first failed without the fix. Each has passed once.

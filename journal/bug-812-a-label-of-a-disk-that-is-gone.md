@@ -6,4 +6,4 @@
 
 **Fix.** The check ends at once for such a domain, unless its label awaits the end of a move. That costs nothing. A domain that does have a local disk still waits (K44).
 
-**Test.** None is in the repository. In the review's script, that domain now starts.
+**Test.** `TestAnOldLabelHoldsBackNoDomainWhoseDiskIsNowShared`, which fails with the fix taken out.

@@ -82,6 +82,41 @@ func TestADomainThatIsAdoptedAnewOutranksTheDiskThatItHasLeft(t *testing.T) {
 	}
 }
 
+// Bug 509.
+func TestADomainThatIsAdoptedAnewOutranksTheDiskOfASilentHost(t *testing.T) {
+	l := newLab(t, fleetWithLocalDisk("libvirt")).up()
+	uuid := l.editDomain("r0h0", func(*libvirtxml.Domain) {}).UUID
+	l.shutOffDomain("r0h0")
+	l.ferry("drain", "r0")
+	l.ferry("undrain", "r0")
+	l.awaitLabelOf(uuid, "r1h0", "live")
+	l.ferry("vm", "release", "db-0")
+	for _, name := range []string{".ferry-label." + uuid, ".ferry-copy.db-0.raw"} { // as on a host that never had the domain
+		must.Do(t, os.RemoveAll(l.onDrive("r0h0", name)))
+	}
+	agent := l.kill("r0h0")
+	agent.start()
+	l.kill("r1h0")
+	l.carryByHand("r1h0", "r0h0")
+	if ours, theirs := l.labelOn("r0h0", uuid), l.labelOn("r1h0", uuid); !ours.Outdates(theirs) {
+		t.Errorf("after a restart of the store, the label %+v would not prevail over the old %+v", ours, theirs)
+	}
+}
+
+// Bug 812.
+func TestAnOldLabelHoldsBackNoDomainWhoseDiskIsNowShared(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := l.localImage(here)
+	here.adopt(diskXML(image, "raw", "vda", ""))
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "drain r0h0")
+	there.sh("mv %s %s/db.raw; virsh dumpxml db | sed 's,%[1]s,%[2]s/db.raw,' | virsh define /dev/stdin", image, l.shared)
+	here.powerOff()
+	l.restartThreeMembers(func(string) {})
+	l.eventuallyRuns("vm", "start", "db", "--at", there.name)
+	there.awaitTicks("db")
+}
+
 // Bug 710.
 func TestOfTwoCopiesThatAnOperatorHasChosenInTurnTheLaterPrevails(t *testing.T) {
 	g := newFlushingGuest(t, "raw")

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -13,7 +14,8 @@ import (
 )
 
 // OutrankOldCopies is for domains that have just been adopted. A domain that was released and carried away by
-// hand has left a live label behind, which the next census would take for that of a newer copy.
+// hand has left a live label behind, which the next census would take for that of a newer copy. A host that
+// does not answer may have such a label.
 func (m *Mover) OutrankOldCopies(ctx context.Context, domains []fleet.VM) {
 	if len(domains) == 0 {
 		return
@@ -23,13 +25,20 @@ func (m *Mover) OutrankOldCopies(ctx context.Context, domains []fleet.VM) {
 		hostOf[vm.DisksID()] = vm.Host
 	}
 	var elsewhere sync.Map // by ID
-	hosts := m.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() && h.Report.Answered() })
+	var unheard atomic.Bool
+	hosts := m.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() })
+	if slices.ContainsFunc(hosts, func(h inventory.Host) bool { return !h.Report.Answered() }) {
+		hosts = nil
+		unheard.Store(true)
+	}
 	listing, cancel := context.WithTimeout(ctx, censusTimeout)
 	defer cancel()
 	for some := range slices.Chunk(hosts, censusBatch) {
 		wait.Do(some, func(h inventory.Host) {
-			// A label that is missed here can only get a boot refused.
-			listed, _ := call(listing, m, h.Name, censusTimeout, agentv1.AgentServiceClient.ListDisks, &agentv1.ListDisksRequest{})
+			listed, err := call(listing, m, h.Name, censusTimeout, agentv1.AgentServiceClient.ListDisks, &agentv1.ListDisksRequest{})
+			if err != nil {
+				unheard.Store(true)
+			}
 			for _, found := range listed.GetDisks() {
 				if host, adopted := hostOf[found.Id]; adopted && host != h.Name {
 					elsewhere.Store(found.Id, true)
@@ -38,7 +47,7 @@ func (m *Mover) OutrankOldCopies(ctx context.Context, domains []fleet.VM) {
 		})
 	}
 	for _, vm := range domains {
-		if _, found := elsewhere.Load(vm.DisksID()); !found {
+		if _, found := elsewhere.Load(vm.DisksID()); !found && !unheard.Load() {
 			continue
 		}
 		if err := m.Outrank(ctx, vm, vm.Host); err != nil {
