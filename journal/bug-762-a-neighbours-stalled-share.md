@@ -10,7 +10,10 @@ Fixed. An independent review of local disks found it. [The fix of bug 506](bug-5
 
 Refusing at once, with the share's name, was considered. One dead share would then still keep every local disk on its host.
 
-**Cost.** While a share is stalled, Ferry cannot see that an image there depends on a local file, as its base or its data file. It never could for another host's image on that share.
-A template that leaves for that reason keeps its bytes, and a return brings them back.
+**That fix let a template leave a clone on the stalled share.** An independent review showed it twice. Each agent now keeps a list of its VMs' base images on its own drive (`agent/clones.go`), and goes by that for a VM whose chain has stalled.
+It reads a VM's headers within a second of a new or edited definition, and all of them every five minutes.
 
-**Test.** `TestAStalledShareOfAnotherDomainHoldsUpNoLocalDisk` failed without the fix.
+**Cost.** Those readings. A clone is still missed if its share has not answered once since it was defined, or if `qemu-img rebase` made it a clone in the last five minutes before the stall.
+Ferry never sees another host's image on that share. A template that leaves keeps its bytes, and a return brings them back.
+
+**Tests.** `TestAStalledShareOfAnotherDomainHoldsUpNoLocalDisk` and `TestATemplateStaysWithACloneWhoseShareHasStalled` each failed without its fix.

@@ -14,6 +14,10 @@ To supersede a label, a host first deletes its spare. QEMU's lock rightly preven
 
 Either way the domain's files get a live label. It costs a look at each path before a deletion.
 
-Ferry cannot know of a link at another path whose domain it has never adopted. While another program has a spare open, the label of a domain that runs on a copy of it stays `spare`. The agent tries again every two seconds, but only the first `ferry vm adopt` says so.
+That left a shut-off domain which Ferry had never adopted. Before it deletes or overwrites a spare, a host now lists the images of all its domains, as it does for linked clones.
+If one leads to the spare, the spare stays, and a move that would reuse it is refused, in the dry run too. While libvirtd is down on a host that has it, no spare is deleted or reused there.
+`TestASpareThatAShutOffDomainUsesIsNotOverwritten` failed without that.
+
+While another program has a spare open, the label of a domain that runs on a copy of it stays `spare`. The agent tries again every two seconds, but only the first `ferry vm adopt` says so.
 
 `TestASpareTakesThePlaceOfASymbolicLinkToIt` and `TestASpareThatADomainRunsOnBecomesItsTrueDisk` failed without the fix, and have passed 20 times with it. Both of the review's cases have passed once.

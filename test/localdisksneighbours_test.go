@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 func TestAStalledShareOfAnotherDomainHoldsUpNoLocalDisk(t *testing.T) {
@@ -51,4 +52,50 @@ func TestATemplateStaysWithACloneOfTheOtherKind(t *testing.T) {
 	l.makeOverlay("r0h0", "clone.qcow2", "golden.raw")
 	l.setSecondDisk("r0h0", "qcow2", l.localFile("clone.qcow2"))
 	wantKept("golden.raw", "db-0")
+}
+
+// Bug 762.
+func TestATemplateStaysWithACloneWhoseShareHasStalled(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	template := l.localImage(here)
+	here.adopt(diskXML(template, "raw", "vda", ""))
+	l.expect(0, "vm stop db --force")
+	here.sh("qemu-img create -f qcow2 -F raw -b %s %s/clone.qcow2", template, l.shared)
+	here.sh("virsh define /dev/stdin <<'END'\n%s\nEND", domainXML("clone", diskXML(l.shared+"/clone.qcow2", "qcow2", "vda", "")))
+	soon(func() bool { return here.succeeds("grep -rq clone.qcow2 %s", here.data) })
+	l.freeze(l.server)
+	defer syscall.Kill(l.server, syscall.SIGCONT)
+	here.kill(here.pids(l.bin)...)
+	here.startAgent()
+	said := strings.Join(strings.Fields(l.ferry("drain", "r0h0", "--deadline=2m")), " ")
+	if !here.succeeds("test -e %s", template) || !strings.Contains(said, "that clone reads") {
+		t.Fatal("the template had to stay with its clone:", said)
+	}
+	here.sh("virsh undefine clone")
+	l.eventually("the template can leave", func() bool {
+		l.ferry("undrain", "r0h0")
+		l.ferry("drain", "r0h0", "--deadline=2m")
+		return l.vm("db").Host == "r1h0"
+	})
+}
+
+// Bug 772.
+func TestASpareThatAShutOffDomainUsesIsNotOverwritten(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	image, link := l.localImage(here), libvirt.ImagesDir+"/rescued.raw"
+	here.adopt(diskXML(image, "raw", "vda", ""))
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "drain r0h0")
+	l.expect(0, "undrain r0h0")
+	here.sh("ln -s %s %s", disk.HiddenPath(image), link)
+	here.sh("virsh define /dev/stdin <<'END'\n%s\nEND", domainXML("rescued", diskXML(link, "raw", "vda", "")))
+	l.eventuallySays("drain r1h0 --dry-run", "rescued") // a dry run may go by a listing that is a second old
+	if l.expect(0, "drain r1h0", "rescued"); !here.succeeds("test -e %s", link) {
+		t.Fatal("the other domain has lost its disk")
+	}
+	here.sh("virsh undefine rescued")
+	l.expect(0, "undrain r1h0")
+	if l.expect(0, "drain r1h0"); l.vm("db").Host != "r0h0" {
+		t.Error("db has not come back")
+	}
 }

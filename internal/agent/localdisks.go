@@ -118,7 +118,7 @@ func (a *api) tryDisks(ctx context.Context, vm fleet.VM, offered []byte) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(a.disks.CheckRoom(set), a.writers.check(ctx, set, writersLifetime))
+	return a.admitFiles(ctx, set)
 }
 
 func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.OfferDisksRequest]) (*connect.Response[agentv1.OfferDisksResponse], error) {

@@ -206,7 +206,7 @@ func (a *api) admitGuest(ctx context.Context, vm fleet.VM, needs []byte) error {
 	if err != nil || admit == nil {
 		return cmp.Or(err, keeper.Admit(vm.Spec, a.guestDirs))
 	}
-	return cmp.Or(a.disks.CheckRoom(offered), a.writers.check(ctx, offered, writersLifetime))
+	return a.admitFiles(ctx, offered)
 }
 
 // admitFilesOfDomain checks that there is room for those that its move would copy, and adds them to the reception's.
@@ -224,7 +224,16 @@ func (a *api) admitFilesOfDomain(ctx context.Context, reception *libvirt.Recepti
 			reception.Coming = append(reception.Coming, f.Path)
 		}
 	}
-	return cmp.Or(a.disks.CheckRoom(offered), a.writers.check(ctx, offered, writersLifetime))
+	return a.admitFiles(ctx, offered)
+}
+
+// admitFiles says, for a dry run, why the host could not take a set.
+func (a *api) admitFiles(ctx context.Context, set localdisk.Set) error {
+	err := cmp.Or(a.disks.CheckRoom(set), a.writers.check(ctx, set, writersLifetime))
+	if known, _ := a.disks.Find(set.ID); err == nil && known.Label.MayDelete() {
+		return a.writers.checkSpare(ctx, known.Set, writersLifetime)
+	}
+	return err
 }
 
 func (a *api) files() localFiles { return localFiles{a.guestDirs, a.domains} }

@@ -62,7 +62,7 @@ func TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt(t *testing.T) {
 	clone.Name, clone.Guest.Disk = "web", filepath.Join(files.dirs[0], "web.qcow2")
 	must.Get(exec.Command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", "db.raw", clone.Guest.Disk).Output())
 	kept := []fleet.VM{template}
-	writers := &diskWriters{dirs: files.dirs, kept: func() []fleet.VM { return kept }}
+	writers := &diskWriters{clones: openCloneList(t.TempDir()), dirs: files.dirs, kept: func() []fleet.VM { return kept }}
 	must.Do(t, writers.checkOwn(t.Context(), set, 0))
 	kept = append(kept, clone)
 	if err := writers.checkOwn(t.Context(), set, 0); err == nil || !strings.Contains(err.Error(), "web reads") {

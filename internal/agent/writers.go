@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -26,6 +27,7 @@ type diskWriters struct {
 	domains domain.Config
 	dirs    guestfile.Dirs
 	kept    func() []fleet.VM
+	clones  *cloneList
 
 	mu       sync.Mutex
 	listed   []libvirt.Use
@@ -49,6 +51,14 @@ func (w *diskWriters) checkOwn(ctx context.Context, set localdisk.Set, maxAge ti
 		return err
 	}
 	return w.checkPaths(ctx, set, paths, writersLifetime, w.findReader, "%s is an image that %s reads on this host, as a linked clone does, so it has to stay here")
+}
+
+// checkSpare fails if any domain, even one with the set's own ID, would open a set's hidden copy.
+func (w *diskWriters) checkSpare(ctx context.Context, set localdisk.Set, maxAge time.Duration) error {
+	find := func(_ context.Context, path string, _ localdisk.Set, domains []libvirt.Use) (string, error) {
+		return cmp.Or(findDomain(domains, path, localdisk.Set{}, false), findDomain(domains, path, localdisk.Set{}, true)), nil
+	}
+	return w.checkPaths(ctx, set, set.SoleCopies(), maxAge, find, "%s is an image of the domain %s, so Ferry neither deletes nor overwrites it; give that file a name of its own")
 }
 
 // A finder names a VM that uses a file, or nobody. It passes over the set's own VM.
@@ -105,11 +115,11 @@ func (w *diskWriters) findReader(_ context.Context, path string, own localdisk.S
 	}
 	shares, err := disk.ListShares()
 	for _, vm := range w.kept() {
-		if vm.Name != own.VM && disk.IsQcow2(vm.Guest.Disk) && shares.IsBackedBy(w.dirs, vm.Guest.Disk, path) {
+		if vm.Name != own.VM && shares.Includes(shares.BasesOf(w.dirs, vm.Guest.Disk), path) {
 			return vm.Name, nil
 		}
 	}
-	return "", err
+	return w.clones.findStalled(shares, path, own.VM), err
 }
 
 // domainsSince gives up on a listing that stalls, which then holds up no later one.

@@ -54,6 +54,9 @@ type Config struct {
 	// CheckWriters fails if another VM of the host writes one of a set's read-only files.
 	CheckWriters func(Set) error
 
+	// CheckSpare fails if the definition of a domain leads to one of a set's SoleCopies.
+	CheckSpare func(Set) error
+
 	// CheckStopped fails unless a stopped VM, whose set is whole and about to arrive, would open only the right files.
 	CheckStopped func(Set) error
 

@@ -52,7 +52,7 @@ func (h *Host) evict(set Set) error {
 	label, err := readLabel(set)
 	if err == nil && label.Drop().MayDelete() {
 		c.endArrival()
-		err = removeHidden(set)
+		err = h.removeHidden(set)
 	}
 	if hidden := set.hidden(); err == nil && len(hidden) > 0 {
 		err = hidden[0].inTheWay()
@@ -86,7 +86,7 @@ func (h *Host) replaceFiles(set Set, label handover.DiskLabel) error {
 	if covered.Files = slices.DeleteFunc(covered.hidden(), set.writes); len(covered.Files) > 0 && !label.Drop().MayDelete() {
 		return covered.Files[0].inTheWay()
 	}
-	if err := removeHidden(covered); err != nil {
+	if err := h.removeHidden(covered); err != nil {
 		return err
 	}
 	return h.note(set, label)

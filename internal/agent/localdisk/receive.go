@@ -85,7 +85,7 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 			err = earlier.conceal()
 		}
 		if err == nil && label.MayDelete() && h.config.GateOf(set.VM) == "" {
-			err = set.checkNotInUse()
+			err = h.checkNotInUse(set)
 		}
 		if err != nil {
 			return label, err

@@ -64,6 +64,7 @@ func (m *machine) startAgent() {
 			return gate
 		},
 		CheckWriters: func(Set) error { return nil },
+		CheckSpare:   func(Set) error { return nil },
 		Hold:         func(Set) error { return nil },
 		EndHold:      func(Set) error { return nil },
 		CheckStopped: func(Set) error { return nil },

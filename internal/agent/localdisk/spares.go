@@ -19,13 +19,13 @@ import (
 
 // removeHidden is the only place where a disk is deleted. The caller holds a label that allows it.
 // A copy to which an operator has linked the real name stays, under that name.
-func removeHidden(set Set) error {
+func (h *Host) removeHidden(set Set) error {
 	for _, f := range set.hidden() {
 		if err := disk.KeepRealName(f.Path); err != nil {
 			return err
 		}
 	}
-	err := set.checkNotInUse()
+	err := h.checkNotInUse(set)
 	if err != nil {
 		return err
 	}
@@ -35,17 +35,24 @@ func removeHidden(set Set) error {
 	return err
 }
 
-// checkNotInUse fails if a VM has a hidden copy open, and that has no other name.
-func (s Set) checkNotInUse() error {
-	for _, f := range s.hidden() {
-		if statOf(f.hiddenPath()).Nlink > 1 {
-			continue
-		}
-		if err := disk.CheckUnlocked(f.hiddenPath()); err != nil {
+// checkNotInUse fails if a VM has one of the set's SoleCopies open, or would once it boots.
+func (h *Host) checkNotInUse(set Set) error {
+	for _, path := range set.SoleCopies() {
+		if err := disk.CheckUnlocked(path); err != nil {
 			return err
 		}
 	}
-	return nil
+	return h.config.CheckSpare(set)
+}
+
+// SoleCopies returns the paths of the set's hidden copies that have no other name.
+func (s Set) SoleCopies() (paths []string) {
+	for _, f := range s.hidden() {
+		if statOf(f.hiddenPath()).Nlink <= 1 {
+			paths = append(paths, f.hiddenPath())
+		}
+	}
+	return paths
 }
 
 // DeleteSpare deletes a set's files if they are a spare, and keeps their label.
@@ -56,7 +63,7 @@ func (h *Host) DeleteSpare(set Set, why string) error {
 			return label, nil
 		}
 		h.config.Log.Info("deleting the spare of a local disk", "vm", set.VM, "because", why)
-		return label, removeHidden(set)
+		return label, h.removeHidden(set)
 	})
 	return err
 }
@@ -128,7 +135,7 @@ func (h *Host) sparesInTheWay(set Set, files []File) (chosen []Labelled, err err
 			return nil, err
 		}
 		for _, spare := range spares {
-			if needed > 0 && free < needed && spare.allocatedOn(drive) > 0 && spare.checkNotInUse() == nil {
+			if needed > 0 && free < needed && spare.allocatedOn(drive) > 0 && h.checkNotInUse(spare.Set) == nil {
 				free, chosen = free+spare.allocatedOn(drive), append(chosen, spare)
 			}
 		}

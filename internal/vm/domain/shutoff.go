@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file moves the definition of a shut-off domain together with its local disks.
@@ -173,6 +175,18 @@ func (c Config) Uses(ctx context.Context) (uses []libvirt.Use, err error) {
 		return err
 	})
 	return uses, err
+}
+
+// ImagesSince is libvirt.Conn.ImagesSince. A host without libvirt has none.
+func (c Config) ImagesSince(ctx context.Context, since time.Time, shares disk.Shares) (images map[string][]libvirt.File, err error) {
+	if c.Daemon == "" || c.Daemon.IsAbsent() {
+		return nil, nil
+	}
+	err = c.withDaemon(ctx, fleet.Spec{}, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
+		images, err = daemon.ImagesSince(since, shares)
+		return err
+	})
+	return images, err
 }
 
 func (a Arrival) hookMove() movehook.Move {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
@@ -87,4 +89,36 @@ func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
 func (c *Conn) Uses() ([]Use, error) {
 	uses, _, err := c.usesOfOthers(virt.UUID{})
 	return uses, err
+}
+
+// ImagesSince has an entry for each defined domain, by name. That lists the images of its next boot,
+// unless its definition is older than a time. It ends a chain at a share that has stalled.
+func (c *Conn) ImagesSince(since time.Time, shares disk.Shares) (map[string][]File, error) {
+	domains, _, err := c.ConnectListAllDomains(1, virt.ConnectListDomainsPersistent)
+	images := map[string][]File{}
+	for _, domain := range domains {
+		images[domain.Name] = nil
+		if file, err := os.Stat(definitionFile(domain.Name)); err == nil && file.ModTime().Before(since) {
+			continue
+		}
+		text, errText := c.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
+		definition, errParse := Parse(text)
+		if err := cmp.Or(errText, errParse); err != nil {
+			return nil, err
+		}
+		walk, err := c.walkImages(definition, shares)
+		if images[domain.Name] = walk.files; err != nil {
+			return nil, err
+		}
+	}
+	return images, err
+}
+
+// LastDefined is when libvirt last wrote or deleted a definition. It is zero on a host without libvirt.
+func LastDefined() time.Time {
+	dir, err := os.Stat(definitions)
+	if err != nil {
+		return time.Time{}
+	}
+	return dir.ModTime()
 }

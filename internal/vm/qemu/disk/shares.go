@@ -55,17 +55,22 @@ func (s Shares) Stalls(path string) bool {
 	return false
 }
 
-// IsBackedBy reports whether a file is among a guest's backing files, as far as those can be read without a stall.
-func (s Shares) IsBackedBy(dirs guestfile.Dirs, image, file string) bool {
+// Includes reports whether one of the paths leads to a file, and does not stall.
+func (s Shares) Includes(paths []string, file string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool { return !s.Stalls(path) && guestfile.IsSame(path, file) })
+}
+
+// BasesOf lists a guest's backing files, as far as their names can be read without a stall.
+func (s Shares) BasesOf(dirs guestfile.Dirs, image string) (bases []string) {
 	c := new(chain)
 	defer c.close()
-	for format := formatOf(image); image != "" && len(c.layers) < maxLayers && !s.Stalls(image); {
-		if len(c.layers) > 0 && guestfile.IsSame(image, file) {
-			return true
+	for format := formatOf(image); format == Qcow2 && len(c.layers) < maxLayers && !s.Stalls(image); {
+		if image, format, _ = c.add(dirs, image, format, unix.O_RDONLY); image == "" { // no guest boots from a broken chain
+			break
 		}
-		image, format, _ = c.add(dirs, image, format, unix.O_RDONLY) // no guest boots from a broken chain
+		bases = append(bases, image)
 	}
-	return false
+	return bases
 }
 
 // shareProbes has the last question to each share, so that one which has stalled takes only one thread.
