@@ -10,9 +10,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | --- | --- | --- | --- |
 | [the rest of 512](bug-512-a-command-before-the-first-run.md) | 1 | A domain with a local disk loses its memory if its destination's libvirtd stops just after the commit, and its agent, keeper or QEMU dies then too. | Nothing proves that the guest never ran there. |
 | [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
-| [the rest of 772](bug-772-a-symbolic-link-to-a-spare.md) | 1 | By reading, a spare can be deleted although a shut-off domain that Ferry never adopted uses it, through a link at another path. | Ferry does not know of the link. |
-| [the rest of 800](bug-800-a-restart-boots-a-replaced-image.md) | 1 | By reading, a restart boots a stale image that replaced the true one during the shutdown. | The check comes before the shutdown. |
-| [the rest of 814](bug-814-a-guest-goes-back-after-it-has-run.md) | 1 | By reading, a guest can go back after it has run, if `/run/libvirt` is full and libvirtd dies. | libvirt could not save the phase. |
 | [815](bug-815-a-schedule-restarts-for-an-absent-host.md) | 2 | A schedule restarts a VM whose only fast destination is away as its window opens. | Admission does not wait for the host. |
 | [818](bug-818-a-booting-vm-that-moves.md) | 2 | A spread group's next VM is restarted once the booting one has moved live. | Only the host that booted it says that it boots. |
 | [the rest of 804](bug-804-a-reboot-overfills-a-host.md) | 2 | By reading, enlarged domains that reboot at once can overfill their host. | The growth is not reserved. |
@@ -25,7 +22,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | By design, the order outranks a later drain's hold. |
 | [the rest of 667](bug-667-a-restart-in-vain.md) | 3 | A dry run plans a restart that the drain then refuses, because the domain's disk cannot follow. | Only the restart itself checks the copy. |
 | [the rest of K73](bug-k73-a-restart-pauses-schedules.md) | 3 | A schedule stays paused after a restart of the store, if the leader changes before the store is proved intact. | Only the leader that paused it resumes it. |
-| [the rest of 509](bug-509-an-old-label.md) | 3 | A boot of a domain that was adopted anew is refused, if its old host did not answer the adoption within 2 s. | That host's label is not outranked. |
 | [the rest of 558](bug-558-disks-that-pass-a-dry-run.md) | 3 | A dry run passes a domain's disk of several TiB, whose move then needs a larger `max_silence`. | It does not count the time to read the bitmap. |
 | [the rest of 563](bug-563-a-pause-is-understated.md) | 3 | By reading, a domain's pause is reported too short if its keeper or libvirtd is frozen as it begins. | It counts from when the keeper hears of it. |
 
@@ -36,7 +32,7 @@ Nobody has tried to fix these.
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
 | [the rest of 776](bug-776-a-restart-for-an-absent-host.md) | 2 | A drain that is ordered while a VM's only fast destination is away restarts the VM, if it has `--if-stuck restart`. The dry run says so. | Only a drain under way waits for the host. |
-| [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | A template leaves a clone whose image is on a stalled share. An independent review showed it twice. | The search for readers passes over that share. |
+| [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | By reading, a template leaves a clone whose share has been stalled ever since the clone was defined. | Its header has never been read. |
 | [the rest of K24](bug-k24-aborted-with-a-silent-source.md) | 3 | A move that never began stays `unknown` after its source is back. | `revise` needs an attempt's report. |
 | [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. | Only the source knows which files it sends. |
 | [the rest of 770](bug-770-routes-timed-under-the-race-detector.md) | 3 | A stall of the machine can fail the two tests that time routes. | They use the real clock. |
