@@ -1,6 +1,6 @@
 # Bug 144: a move turns `virsh reboot` into a power-off
 
-**State:** fixed, up to a limit that [the third promise](../docs/promises.md#libvirts-domains) states. A guest with a guest agent has an hour to obey after its move.
+**State:** fixed, unless the guest runs a guest agent after its move. That case is open after three attempts.
 
 **How it showed.** An independent tester found it, with no fault. `virsh reboot` exited 0, and the domain was moved while its guest was shutting down. It powered off on its new host, and stayed `stopped`.
 
@@ -11,8 +11,11 @@ A drain tries until the guest has rebooted. The note stays if the guest ignores 
 
 **The rest of the bug.** No wait tells a slow guest from one that ignores the button, so a slow guest was moved and stayed shut off. An independent review of the stated limits saw that this does not have to lose the reboot.
 The offer now carries the note, and the destination's keeper boots the domain if its guest powers off (`vm/domain/carriedreboot.go`). The keeper drops the note when libvirt would: at a reset, or at another press of the button.
-A shutdown through a guest agent shows in no event, so for such a domain the note lapses after an hour. Within that hour, `virsh shutdown` or `ferry vm stop` through the agent ends in a boot.
-Ferry's own stop could press the power button too, of which the keeper hears. No test has a guest agent that answers.
+A shutdown through a guest agent shows in no event, so for such a domain the note lapses after an hour. Within that hour, `virsh shutdown` through the agent ends in a boot.
+
+**A third attempt** narrowed that. The hour used to apply to every domain with the agent's channel. But libvirt presses the button only if no agent answers, or with `--mode acpi`, so the usual guest with this note has a channel and no agent.
+The hour now begins only once libvirt has seen an agent connect on the new host. Ferry's own stop first has the keeper drop the note.
+We found no way to hear of the remaining shutdown. `qemuDomainShutdownFlagsAgent` only clears libvirt's note, which the destination never had, and sends no event. No test has a guest agent that answers.
 
 | Considered, and not tried | Why not |
 | --- | --- |
@@ -23,6 +26,6 @@ Ferry's own stop could press the power button too, of which the keeper hears. No
 **Cost.** A domain whose guest has ignored `virsh reboot` holds its drain up for two minutes, or longer if its keeper is replaced. `ferry move` gives up sooner, and says when to repeat it. A transient domain waits until it has rebooted or is defined. A dry run does not show either wait.
 A reboot that Ferry finishes starts a new QEMU, which lacks changes that were made with `--live` alone.
 
-**Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly` and the other tests of `test/libvirtslowreboot_test.go` show the rest.
+**Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly` and the other tests of `test/libvirtslowreboot_test.go` show the rest. `domain.TestAGuestAgentCostsNoGuestItsReboot` is marked.
 
 **Checked.** An independent tester read the first fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.

@@ -27,9 +27,9 @@ func TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly(t *testing.T) {
 }
 
 // adoptWithCarriedReboot spares a test those minutes, by writing the note that such a move leaves. It returns an obedient image.
-func (h *libvirtHost) adoptWithCarriedReboot() (image string) {
+func (h *libvirtHost) adoptWithCarriedReboot(devices ...string) (image string) {
 	image = h.obedientImage("db.raw", powerOff)
-	h.adopt(diskXML(image, "raw", "vda", ""))
+	h.adopt(diskXML(image, "raw", "vda", "") + strings.Join(devices, ""))
 	h.kill(h.pids("ferry-domain-keeper", h.bin)...)
 	h.sh(`sed -i 's/^{/{"reboot": {"pending": true},/' %s/run/%s/domains/*.note`, sandbox.RunDir, h.name)
 	h.startAgent()
@@ -42,6 +42,23 @@ func TestARebootFollowsItsGuestThroughManyMoves(t *testing.T) {
 	l.ferry("move", "db", "--to", there.name)
 	l.ferry("move", "db", "--to", here.name)
 	here.awaitReboot(image)
+}
+
+// The guest has no agent, so the test writes into libvirt's file what that would.
+func TestACarriedRebootLapsesOnlyOnceAGuestAgentRuns(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptWithCarriedReboot(`<channel type='unix'><target type='virtio' name='org.qemu.guest_agent.0'/></channel>`)
+	l.ferry("move", "db", "--to", there.name)
+	noteHas := func(text string) bool {
+		return there.succeeds("grep -F '%s' %s/run/%s/domains/*.note", text, sandbox.RunDir, there.name)
+	}
+	if !noteHas(`"reboot":{"pending":true}`) {
+		t.Fatal("the reboot would lapse, although the guest runs no agent")
+	}
+	l.eventually("the keeper knows of the agent", func() bool {
+		there.sh("sed -i s/disconnected/connected/ /run/libvirt/qemu/db.xml")
+		return noteHas(`"lapses"`)
+	})
 }
 
 func TestAShutdownOverrulesARebootFromBeforeAMove(t *testing.T) {

@@ -297,6 +297,9 @@ func (c *Copy) shutDownDomain(ctx context.Context, grace time.Duration) error {
 	if grace == 0 { // which also ends a guest that is suspended
 		return c.Domain().CutPower(ctx)
 	}
+	if err := c.Domain().DropReboot(); err != nil {
+		return err
+	}
 	if err := c.Domain().PressPowerButton(ctx); err != nil {
 		return err
 	}

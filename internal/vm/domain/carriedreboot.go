@@ -18,7 +18,7 @@ import (
 type carriedReboot struct {
 	Pending bool `json:"pending,omitzero"`
 
-	// Lapses is zero unless the domain has a guest agent, through which `virsh shutdown` would go unheard.
+	// Lapses is zero until the guest has run a guest agent here, through which `virsh shutdown` would go unheard.
 	Lapses time.Time `json:"lapses,omitzero"`
 }
 
@@ -26,11 +26,12 @@ func (r carriedReboot) isPending(now time.Time) bool {
 	return r.Pending && (r.Lapses.IsZero() || now.Before(r.Lapses))
 }
 
-func rebootIn(offer libvirt.Offer, now time.Time) carriedReboot {
-	if offer.OwesReboot && offer.HasGuestAgent() {
-		return carriedReboot{Pending: true, Lapses: now.Add(rebootMemory)}
+// besideGuestAgent returns the note of a guest whose agent runs.
+func (r carriedReboot) besideGuestAgent(now time.Time) carriedReboot {
+	if r.Pending && r.Lapses.IsZero() {
+		r.Lapses = now.Add(rebootMemory)
 	}
-	return carriedReboot{Pending: offer.OwesReboot}
+	return r
 }
 
 // owesReboot reports whether libvirt or the keeper has the note.
@@ -50,6 +51,9 @@ func (n note) offerReboot(offer *libvirt.Offer) error {
 // watchReboot drops the note if the guest is reset, or if its power button is pressed again: libvirt
 // then knows by itself whether that was for a reboot or a shutdown. Only tend calls it.
 func (k *domainKeeper) watchReboot(now situation) {
+	if now.Reboot.Pending && now.Reboot.Lapses.IsZero() && now.Config.Daemon.RunsGuestAgent(now.Spec.Name) {
+		_ = k.lockAndEdit(func(n *note) { n.Reboot = n.Reboot.besideGuestAgent(time.Now()) }) // or else the next round does
+	}
 	if !now.Reboot.Pending || now.daemon == nil || now.daemon == k.rebootWatch {
 		return
 	}
@@ -61,6 +65,15 @@ func (k *domainKeeper) watchReboot(now situation) {
 	if err == nil { // or else the next round tries again
 		k.rebootWatch = now.daemon
 	}
+}
+
+// DropReboot comes before a shutdown, of which the keeper would not hear if it went through a guest agent.
+func (c *Copy) DropReboot() error {
+	if n, err := c.files.read(); err == nil && !n.Reboot.Pending {
+		return nil
+	}
+	_, err := c.call(request{Op: opState, DropsReboot: true}, replyTimeout)
+	return err
 }
 
 // finishReboot is for a domain that has ended. It fails only if trying again may boot that.

@@ -304,6 +304,11 @@ func (k *domainKeeper) answer(q request) reply {
 	}
 	switch q.Op {
 	case opState:
+		if q.DropsReboot {
+			if err := k.edit(func(n *note) { n.Reboot = carriedReboot{} }); err != nil {
+				return replyOf(err)
+			}
+		}
 		return k.inspect()
 	case opRelabel:
 		return replyOf(k.edit(func(n *note) {

@@ -52,6 +52,8 @@ type request struct {
 	Config  Config `json:",omitzero"`  // of a new agent, when it takes hold
 	Commits bool   `json:",omitempty"` // with a label: the source of this staged copy has let go
 	Settled bool   `json:",omitempty"` // with a label: the ledger gives the domain to this host
+
+	DropsReboot bool `json:",omitempty"` // with opState: the guest is about to be shut down; see carriedreboot.go
 }
 
 // Limits say when QEMU is to pause a guest, and for how long that may last.

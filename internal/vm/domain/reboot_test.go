@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func TestMovesWaitForARebootButNotForEver(t *testing.T) {
@@ -33,22 +33,29 @@ func TestMovesWaitForARebootButNotForEver(t *testing.T) {
 }
 
 func TestACarriedRebootLapsesOnlyWhereAShutdownCouldGoUnheard(t *testing.T) {
-	const withAgent = "<target type='virtio' name='org.qemu.guest_agent.0'/>"
-	arrived := time.Now()
+	arrived, pending := time.Now(), carriedReboot{Pending: true}
 	for _, test := range []struct {
-		offer libvirt.Offer
+		note  carriedReboot
 		after time.Duration
 		want  bool
 	}{
-		{libvirt.Offer{}, 0, false},
-		{libvirt.Offer{Running: withAgent}, 0, false},
-		{libvirt.Offer{OwesReboot: true}, 1000 * time.Hour, true},
-		{libvirt.Offer{OwesReboot: true, Running: withAgent}, rebootMemory - time.Second, true},
-		{libvirt.Offer{OwesReboot: true, Running: withAgent}, rebootMemory, false},
+		{carriedReboot{}, 0, false},
+		{carriedReboot{}.besideGuestAgent(arrived), 0, false},
+		{pending, 1000 * time.Hour, true},
+		{pending.besideGuestAgent(arrived), rebootMemory - time.Second, true},
 	} {
-		if got := rebootIn(test.offer, arrived).isPending(arrived.Add(test.after)); got != test.want {
-			t.Errorf("%v after the arrival of %+v, a reboot is pending: %v", test.after, test.offer, got)
+		if got := test.note.isPending(arrived.Add(test.after)); got != test.want {
+			t.Errorf("%v after the arrival of %+v, a reboot is pending: %v", test.after, test.note, got)
 		}
+	}
+}
+
+func TestAGuestAgentCostsNoGuestItsReboot(t *testing.T) {
+	bug := knownbug.Expect(t, 144, "stays shut off")
+	defer bug.End()
+	arrived := time.Now()
+	if !(carriedReboot{Pending: true}).besideGuestAgent(arrived).isPending(arrived.Add(time.Hour)) {
+		bug.Error("a guest that obeys an hour after its move stays shut off")
 	}
 }
 
@@ -61,5 +68,13 @@ func TestAGuestHasTwoMinutesToObeyAReboot(t *testing.T) {
 	}
 	if w.left(true, ordered.Add(2*time.Minute)) != 0 {
 		t.Error("a guest that ignores its power button holds its drain up for over two minutes")
+	}
+}
+
+func TestAKeeperDropsItsRebootBeforeAShutdown(t *testing.T) {
+	k := &domainKeeper{files: files(t.TempDir() + "/db"), note: note{Reboot: carriedReboot{Pending: true}}}
+	k.answer(request{Op: opState, DropsReboot: true})
+	if n, err := k.files.read(); err != nil || n.Reboot.Pending {
+		t.Errorf("the domain would boot again: %+v, %v", n.Reboot, err)
 	}
 }

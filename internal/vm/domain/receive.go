@@ -100,7 +100,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 		n.Loaded, n.Unsettled, n.Disks = true, true, disks
 		n.Owed.Marker = true
 		n.Job, n.Unflushed = jobOpen, firmware
-		n.Reboot = rebootIn(offer, time.Now())
+		n.Reboot = carriedReboot{Pending: offer.OwesReboot}
 	})
 }
 

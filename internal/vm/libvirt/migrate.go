@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -86,9 +85,6 @@ func (c *Conn) capacitiesOf(domain virt.Domain, live *Definition) (capacities []
 	}
 	return capacities
 }
-
-// HasGuestAgent reports whether the domain has the channel of QEMU's guest agent.
-func (o Offer) HasGuestAgent() bool { return strings.Contains(o.Running, "org.qemu.guest_agent.0") }
 
 // AllFiles returns both kinds.
 func (o Offer) AllFiles() []File { return slices.Concat(o.Files, o.ReadOnlyFiles) }

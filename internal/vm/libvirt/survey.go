@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,6 +23,14 @@ func (d Daemon) OwesReboot(name string) bool {
 	status, _ := os.ReadFile(filepath.Join(d.pidFiles(), name+".xml")) // the domain may be ending
 	return strings.Contains(string(status), "\n  <fakereboot/>\n")
 }
+
+// RunsGuestAgent reports whether the guest has opened the channel of QEMU's guest agent. Many a domain
+// has that channel, and no agent.
+func (d Daemon) RunsGuestAgent(name string) bool {
+	return d.findInStatus(name, guestAgentInStatus) == "connected"
+}
+
+var guestAgentInStatus = regexp.MustCompile(`<target [^>]*name='org\.qemu\.guest_agent\.0' state='(\w+)'`)
 
 // A Description is what there is to know of an active domain before it is adopted.
 type Description struct {
