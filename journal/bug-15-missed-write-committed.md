@@ -1,6 +1,6 @@
 # Bug 15: a move commits a write that tracking has missed
 
-**State:** fixed in part. For a large VM no fix is possible. For a small one whose host is busy, and for a small domain, the bug is open after four attempts.
+**State:** fixed in part. For a large VM no fix is possible. For a small one whose host is busy, the bug is open after five attempts.
 Since this entry, [the check has become cheaper, and every other pause reads the recently written pages](mapped-hash.md).
 
 **How it showed.** A test wrote to a VM's memory through its file, which tracking cannot see, seconds before the pause. The move committed, and the source deleted the only right copy. Its event said a plain `committed`, and the VM could be moved again.
@@ -84,10 +84,10 @@ To make the check while the destination loads the devices would show which of th
 After six late pauses the source now always lets it, where it used to drop it. A check that ends in time then makes the destination wait for nothing, so further late pauses count among the move's own five, and the move aborts rather than commit unchecked.
 No stall of a destination or a link now costs one of Ferry's own VMs its check. The price is that those last five pauses are longer, and that their check competes for the cores.
 
-Two cases stay open, beside the first two of the list above.
+**A fifth attempt** did the same for a domain. Its check sends the pages that it finds, which the destination needs before it loads the devices, so it was dropped after six late pauses.
+From then on it now only reads, beside the handover. A difference calls the pause off, and the next migration sends the page (`source.TestADomainsCheckBesideItsHandoverLetsNoMissedWritePass`).
 
-- The check itself has overrun three pauses. To insist there is the row that did not drain, and the only other way is to break `max_silence`.
-- A domain's check sends the pages that it finds, which its destination needs before it loads the devices. So it cannot overlap, and is still dropped after six late pauses.
+One case stays open, beside the first two of the list above: the check itself has overrun three pauses. To insist there is the row that did not drain, and the only other way is to break `max_silence`.
 
 **What it cost.** One more reading of the allocated memory on the source, during which the move sends nothing. For a VM of 2 GiB on four overloaded cores, the time from the end of the cold pass to the pause went from
 0.1 to 0.4 s to 0.5 to 1.2 s (four moves each). Forecasts count that reading at 30 GB/s, which is about the measured rate. The cautious rate of the check after the commit was tried first: it added an eighth to the estimate for a large VM, and

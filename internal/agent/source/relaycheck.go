@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
@@ -78,6 +81,25 @@ func (r *relayer) repair(reread []memory.Span) error {
 		go r.log.Warn("QEMU has missed writes to the domain's memory, and Ferry has sent them", "size", missed)
 	}
 	return r.pages.Sync(r.copying, changed, false)
+}
+
+// checkBesideHandover reads a paused guest's whole memory while the destination loads the devices. It is too
+// late to repair a page then, so a difference calls the pause off. The next migration's first pass sends it.
+func (r *relayer) checkBesideHandover(watchdogEnds time.Time) (await func() error) {
+	await = sync.OnceValue(func() error {
+		r.checking.Lock()
+		defer r.checking.Unlock()
+		ctx, cancel := context.WithDeadlineCause(r.copying, watchdogEnds, errPauseRanLate)
+		defer cancel()
+		began := time.Now()
+		changed, err := r.pages.Changed(ctx, r.whole, true)
+		if r.checkTook = time.Since(began); len(changed) > 0 {
+			return fmt.Errorf("%w: %w", errPauseRanLate, pages.ErrWrittenInPause)
+		}
+		return err
+	})
+	go func() { _ = await() }() // the handover asks again
+	return await
 }
 
 // checkDomainMemory compares a released copy's memory with the digest of what was sent. It does

@@ -48,7 +48,7 @@ type relayer struct {
 	checks precopy.CheckRule
 
 	checkTook time.Duration // in the latest pause
-	checking  sync.Mutex    // held while the check of a released copy uses pages
+	checking  sync.Mutex    // held by whoever reads the memory through pages
 }
 
 // A relayedMigration is a migration whose stream a relay reads.
@@ -94,7 +94,7 @@ func (m *Outbound) newRelayer(held *domain.Memory, first *stream.Conn) (*relayer
 		pages:       pages.NewSender(source, nil, m.peer.hello.Keys, pageConns(conns)),
 		pipe:        &pipe.Sender{Channel: first, Budget: m.host.Compression},
 		destination: relay.NewDestination(layout.Blocks, m.peer.hello.Keys.Patch),
-		checks:      precopy.NewCheckRule(m.spec.Memory, m.spec.Memory).BeforeHandover(),
+		checks:      precopy.NewCheckRule(m.spec.Memory, m.spec.Memory),
 	}
 	r.pages.Compress(m.host.Compression)
 	r.supervisor, m.relayer = m.supervise(r, conns), r

@@ -288,6 +288,9 @@ func (r *relayer) pause(err error) (lastPass, error) {
 	r.stats.Digest = r.pages.Digest()
 	last.paused.Passes, last.paused.Digest, last.paused.Streamed = r.pages.Passes(), r.stats.Digest, r.pipe.Sent()
 	last.paused.Due = last.pausedAt.Add(precopy.Overdue(policy))
+	if r.checks.MustOverlap() && r.checks.Fits(r.rule.Rehearsed(), policy) {
+		last.checked = r.checkBesideHandover(last.pausedAt.Add(q.limits.Watchdog))
+	}
 	return last, nil
 }
 
@@ -299,7 +302,7 @@ func (r *relayer) sendLastPages(policy fleet.Policy) (took time.Duration, err er
 	}
 	began, reread := time.Now(), r.whole
 	err = r.sendNamed(false)
-	if !r.checks.Fits(r.rule.Rehearsed(), policy) {
+	if r.checks.MustOverlap() || !r.checks.Fits(r.rule.Rehearsed(), policy) {
 		reread = r.qemu.suspects.spans()
 	}
 	if err != nil || len(reread) == 0 {

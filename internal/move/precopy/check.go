@@ -12,21 +12,12 @@ type CheckRule struct {
 	takes     time.Duration
 	overran   int // pauses that had too little time for the check
 	suspected int // pauses that had the time, and ran late all the same
-
-	precedes bool // see BeforeHandover
 }
 
 // NewCheckRule returns the rule for a VM that has allocated so much of its memory. It expects the
 // check to be no slower than one cautious thread.
 func NewCheckRule(memory, allocated fleet.Bytes) CheckRule {
 	return CheckRule{takes: checkRatePerChannel.Time(allocated) + scale(scanCostPerGiB, float64(memory)/float64(fleet.GiB))}
-}
-
-// BeforeHandover returns the rule for a check that sends what it finds, and so cannot overlap the handover.
-// It is dropped where another must overlap.
-func (r CheckRule) BeforeHandover() CheckRule {
-	r.precedes = true
-	return r
 }
 
 // WorthTiming reports whether a measurement could change what the rule decides.
@@ -66,9 +57,7 @@ func (r *CheckRule) Blame(took, pause time.Duration, policy fleet.Policy) bool {
 func (r *CheckRule) Overran() { r.overran++ }
 
 // Dropped reports whether the pauses have shown that they do not have the time after all.
-func (r CheckRule) Dropped() bool {
-	return r.overran >= maxOverrunChecks || r.precedes && r.MustOverlap()
-}
+func (r CheckRule) Dropped() bool { return r.overran >= maxOverrunChecks }
 
 // MustOverlap reports whether so many pauses have run late that the check must run beside the
 // handover. A check that ends in time then delays nothing, so a late destination is no reason to drop it.
