@@ -39,7 +39,7 @@ and find no `lock_manager` there. `TestASentDomainRunsAgainWithoutLibvirtUnlessI
 
 **An independent tester found** that such a guest could be listed as `suspended` for good. The next libvirtd takes it for paused until it has asked QEMU, and sends no event then. A keeper now asks libvirt again each second
 while it takes its guest for suspended: `TestADomainThatRunsAgainWithoutLibvirtIsNotListedAsSuspended`. The tester also killed the source's libvirtd at random moments of 50 moves, and with the keeper while the domain was in doubt, and found no second copy and no lost guest.
-`ferry recover --resume` still reports a failure while libvirtd is away, although the guest then runs.
+`ferry recover --resume` reported a failure while libvirtd was away, which was [K23](bug-k23-a-recovery-without-libvirtd.md).
 
 **Fixed on those hosts too: a destination's libvirtd that died after the commit.** We had held that the next libvirtd would kill a guest that was resumed without it. But a commit ends libvirt's job first,
 so the keeper now resumes the guest at the monitor. The last part of that test shows it.

@@ -8,7 +8,11 @@ was left. With both hosts up again, `ferry vm list` went on saying `in-doubt` an
 **The cause.** A source that had let go never looked at its own copy again.
 
 **The fix.** A source drops a copy in doubt that has died, and refuses to recover it. The controller then decides as if that host had lost power, so the VM is `lost` once the destination has
-answered. A job that ended before the death keeps its words of that time. A domain's released copy is not covered: its keeper outlives its QEMU, to decide about the definition.
+answered. A job that ended before the death keeps its words of that time.
+
+**A domain** was not covered at first, because its keeper outlives its QEMU, to decide about the definition. The agent now tells the keeper each second that the copy is in doubt, and the keeper ends if its QEMU has.
+It leaves the definition and its marker to the ledger, as a power cut does. Destroying the copy in the usual way was considered, but that undefines the domain, perhaps on both hosts.
+`TestADomainThatDiesInDoubtIsLostAndCanBoot` shows it.
 
 **What it cost.** Nothing.
 

@@ -44,17 +44,25 @@ func TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten(t *testing.T) {
 	}
 }
 
-func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T) {
-	l, here, there := newLibvirtLab(t)
-	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+// moveIntoDoubt powers the destination of db off after the commit.
+func (l *libvirtLab) moveIntoDoubt() {
+	l.t.Helper()
 	cut := make(chan struct{})
 	l.at(trace.Committed, func() {
-		there.powerOff()
+		l.hosts["r1h0"].powerOff()
 		close(cut)
 	})
 	l.moveUntil(cut)
 	l.try("cancel", "struck") // or the job would move the domain once it is recovered
 	l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
+}
+
+// With a lock manager, only libvirt may resume the guest.
+func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	l.moveIntoDoubt()
+	here.sh(`echo 'lock_manager = "nop"' >>/etc/libvirt/qemu.conf`)
 	here.kill(here.pids("libvirtd")...)
 	if r := l.try("recover", "db", "--resume", "--fenced"); r.code != 1 || !strings.Contains(r.String(), "libvirt has not resumed it") {
 		t.Errorf("libvirtd is down, and ferry recover gave: %v", r)
@@ -63,19 +71,39 @@ func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T
 	here.awaitTicks("db")
 }
 
+func TestRecoverySucceedsIfTheGuestRunsWithoutLibvirt(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	l.moveIntoDoubt()
+	here.kill(here.pids("libvirtd")...)
+	r := l.try("recover", "db", "--resume", "--fenced")
+	if here.awaitTicks("db"); r.code != 0 {
+		t.Errorf("the guest runs, and ferry recover gave: %v", r)
+	}
+}
+
+func TestADomainThatDiesInDoubtIsLostAndCanBoot(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	l.moveIntoDoubt()
+	here.kill(here.pids(qemuProgram)...)
+	l.eventually("the domain is no longer in doubt", func() bool { return l.vm("db").State != "in-doubt" })
+	if here.succeeds("virsh start db") || here.state("db") == "" {
+		t.Fatalf("the destination may still run the domain, and on the source it is %q", here.state("db"))
+	}
+	there.boot()
+	l.eventually("the domain is lost", func() bool { return l.vm("db").State == "lost" })
+	l.eventually("the domain boots", func() bool { return l.try("vm", "start", "db").code == 0 })
+	here.awaitTicks("db")
+	l.eventually("the destination has given its definition up", func() bool { return there.state("db") == "" })
+}
+
 // continueInDoubt moves db into doubt, awaits its seal, and sends its QEMU SIGCONT while no process of Ferry's is there.
 // A libvirtd that has restarted tells a released copy to run, and only the seal keeps that from hearing.
 // It returns what the guest had printed until then.
 func (h *libvirtHost) continueInDoubt(isSealed func() bool) (console string) {
 	h.t.Helper()
-	cut := make(chan struct{})
-	h.at(trace.Committed, func() {
-		h.hosts["r1h0"].powerOff()
-		close(cut)
-	})
-	h.moveUntil(cut)
-	h.try("cancel", "struck") // or the job would move the domain once it is recovered
-	h.eventually("the domain is in doubt", func() bool { return h.vm("db").State == "in-doubt" })
+	h.moveIntoDoubt()
 	soon(isSealed)
 
 	h.kill(h.pids("libvirtd", "ferry-domain-keeper", h.bin)...)

@@ -162,12 +162,16 @@ func (c *Copy) discardDomain(leaveSpare bool) error {
 	return c.Domain().Discard()
 }
 
-// watchDomain keeps the State's Suspended and Unplugged true. It returns when the copy has ended or the agent stops.
+// watchDomain keeps the State's Suspended and Unplugged true, and ends a copy that dies in doubt.
+// It returns when the copy has ended or the agent stops.
 //
 // Each must be seen twice, since libvirt tells of a move's resume a moment late, and the TAPs of a domain that ends go first.
 func (h *Host) watchDomain(c *Copy) {
 	var wasSuspended, wasUnplugged bool
 	for c.Domain() != nil && wait.For(h.ctx, diskWatchInterval) && c.State().Gate != "" {
+		if c.State().InDoubt {
+			c.Domain().EndIfDead()
+		}
 		if suspended, err := c.Domain().Suspended(); err == nil {
 			unplugged := c.State().Gate == fleet.Running && c.port.InterfaceRemoved()
 			c.update(func(s *State) { s.Suspended, s.Unplugged = suspended && wasSuspended, unplugged && wasUnplugged })

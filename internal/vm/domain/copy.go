@@ -444,18 +444,26 @@ func (c *Copy) Resume(label []byte) error {
 	return err
 }
 
-// AwaitRunning fails unless libvirt soon runs the guest. An open gate only means that the keeper keeps asking it to.
+// EndIfDead is for a released copy that is in doubt. If its QEMU has died, the copy is soon Gone, and its
+// definition is a Leftover.
+func (c *Copy) EndIfDead() {
+	_, _ = c.call(request{Op: opState, InDoubt: true}, replyTimeout) // the caller repeats this
+}
+
+// AwaitRunning fails unless the guest soon runs. An open gate only means that the keeper keeps trying to resume it.
 func (c *Copy) AwaitRunning(ctx context.Context) error {
 	ctx, hangUp := context.WithTimeout(ctx, runningWait)
 	defer hangUp()
-	daemon, err := c.config.Daemon.Dial(ctx)
-	for err == nil {
-		var status libvirt.Status
-		if status, err = daemon.Status(c.handle()); status == libvirt.Running {
-			return nil
+	daemon, away := c.config.Daemon.Dial(ctx)
+	for ok := true; ok; ok = wait.For(ctx, redialInterval) {
+		if away == nil {
+			if status, _ := daemon.Status(c.handle()); status == libvirt.Running {
+				return nil
+			}
 		}
-		if !wait.For(ctx, redialInterval) {
-			break
+		// The keeper may have resumed the guest at QEMU's monitor.
+		if r, err := c.call(request{Op: opState}, replyTimeout); err == nil && r.Gate == fleet.Running && r.RunningFor > 0 {
+			return nil
 		}
 	}
 	return fmt.Errorf("%s belongs to this host again and may be running, but libvirt has not resumed it, or does not answer. Ferry keeps trying; libvirtd's log there says why. "+

@@ -293,6 +293,12 @@ func (k *domainKeeper) answer(q request) reply {
 	if err := k.checkSession(q); err != nil {
 		return replyOf(err)
 	}
+	if n := k.note; q.InDoubt && k.qemuGone && n.Gate == fleet.Released && !n.Ending && !n.DiedInDoubt {
+		_ = k.edit(func(n *note) { n.DiedInDoubt = true }) // the agent asks again
+	}
+	if k.note.DiedInDoubt {
+		return replyOf(keeper.ErrGone)
+	}
 	if q.Commits {
 		return replyOf(k.commit(q.Label))
 	}
@@ -411,6 +417,9 @@ func (k *domainKeeper) resume(label []byte) error {
 		return errors.New("the staged copy does not hold the whole guest")
 	}
 	k.abortSending(errors.New("the pause was called off"))
+	if k.note.Gate == fleet.Released {
+		k.resumedAt = time.Time{} // libvirt may have died before it told of the pause
+	}
 	err := k.edit(func(n *note) {
 		n.Owed.Resume = n.Owed.Resume || n.Gate != fleet.Running
 		n.Gate = fleet.Running

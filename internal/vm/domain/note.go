@@ -107,6 +107,10 @@ type note struct {
 	// Ending means that the copy is given up. One whose gate is open is left running, and any other is ended.
 	Ending bool `json:"ending,omitzero"`
 
+	// DiedInDoubt means that a released copy has died, and nobody knows whether the other has run. As after a
+	// power cut, the definition and its marker stay until the ledger has decided.
+	DiedInDoubt bool `json:"died_in_doubt,omitzero"`
+
 	// Unsealed means that a job has been opened in order to end the copy. See endQEMU.
 	Unsealed bool `json:"unsealed,omitzero"`
 }
@@ -137,12 +141,12 @@ func (n note) owesFlush() bool {
 }
 
 // leavesMarker reports whether a copy that has ended leaves a marker to its agent: one of a guest that has
-// run here before the ledger knew, or one that is not this copy's.
+// run here before the ledger knew, of one that has died in doubt, or one that is not this copy's.
 func (n note) leavesMarker() bool {
 	if n.Gate == fleet.Staged {
 		return !n.Defined
 	}
-	return n.Gate == fleet.Running && n.Unsettled && !n.arriving()
+	return n.DiedInDoubt || n.Gate == fleet.Running && n.Unsettled && !n.arriving()
 }
 
 func (n note) handle() virt.Domain { return libvirt.Handle(n.Spec.Name, n.Spec.Domain.UUID) }

@@ -54,6 +54,7 @@ type request struct {
 	Settled bool   `json:",omitempty"` // with a label: the ledger gives the domain to this host
 
 	DropsReboot bool `json:",omitempty"` // with opState: the guest is about to be shut down; see carriedreboot.go
+	InDoubt     bool `json:",omitempty"` // with opState: see Copy.EndIfDead
 }
 
 // Limits say when QEMU is to pause a guest, and for how long that may last.

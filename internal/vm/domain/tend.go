@@ -70,6 +70,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 	switch {
 	case now.busy:
 		return "", nil
+	case now.DiedInDoubt:
+		return "its QEMU has ended", nil
 	case now.Ending && now.Gate == fleet.Staged:
 		return endedWhileStaged, k.endCopy(now)
 	case now.Ending && now.Gate != fleet.Running:
