@@ -97,6 +97,9 @@ func (p *Process) Kill() {
 	priority.ResetProcess(p.Pid)
 }
 
+// Terminate asks the process to exit.
+func (p *Process) Terminate() { p.signal(unix.SIGTERM) }
+
 // signal cannot fail unless the process has ended, and ExitFd tells of that.
 func (p *Process) signal(signal unix.Signal) { unix.PidfdSendSignal(p.Handle, signal, nil, 0) }
 

@@ -1,7 +1,10 @@
 package keeper
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // obedient is a guest whose boot sector echoes its serial port, and powers off at the power button.
@@ -63,6 +67,40 @@ func TestQEMUsGuestUsesItsConsoleAndObeysItsPowerButton(t *testing.T) {
 			t.Errorf("asked by %s: %s", name, cause)
 		}
 	}
+}
+
+func TestQEMUsGuestThatPowersOffBetweenTwoKeepersLeavesANote(t *testing.T) {
+	spec := counting(t)
+	disk := must.Get(os.OpenFile(spec.Guest.Disk, os.O_WRONLY, 0))
+	defer disk.Close()
+	must.Get(disk.Write([]byte{
+		0xfa, 0x31, 0xc0, 0x8e, 0xd8, // cli; xor ax, ax; mov ds, ax
+		0xba, 0xf8, 0x03, 0xb0, '>', 0xee, // write a prompt to port 0x3f8
+		0x80, 0x3e, 0x00, 0x80, 'P', 0x75, 0xf9, // loop until the counter is P
+		0xba, 0x04, 0x06, 0xb8, 0x00, 0x20, 0xef, // power off
+		0xf4, // hlt
+	}))
+	r := start(t, spec, false)
+	r.awaitConsole(">")
+	pid, keeper := r.Memory().Pid, must.Get(unix.Dup(ipc.Descriptor(r.keeper)))
+	defer unix.Close(keeper)
+	ram := must.Get(os.OpenFile(fmt.Sprint("/proc/self/fd/", r.Memory().File.Fd()), os.O_WRONLY, 0))
+	defer ram.Close()
+	r.Close()
+	must.Do(t, unix.PidfdSendSignal(keeper, unix.SIGKILL, nil, 0))
+	ipc.AwaitFor(keeper, testTimeout)
+
+	must.Get(ram.WriteAt([]byte("P"), counterPage*int64(fleet.PageSize)))
+	r.eventually("the guest has stopped", func() bool {
+		return !slices.ContainsFunc(must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))), func(thread string) bool {
+			status, _ := os.ReadFile(thread)
+			return strings.Contains(string(status), "State:\tR")
+		})
+	})
+	for _, c := range adoptAll(t, r.config.Dir) {
+		defer c.Close()
+	}
+	r.eventually("the shutdown is noted", func() bool { _, noted := r.config.StopNotes.Read(spec.Name); return noted })
 }
 
 func TestQEMUsPowerIsCutIfItsGuestDoesNotShutDown(t *testing.T) {

@@ -74,7 +74,9 @@ func (d *driver) handleEvent(e Event) {
 		d.migration = e.Status
 		d.migrated = d.migrated || e.Status == "completed"
 	case "SHUTDOWN":
-		d.poweredOff = e.Reason == "guest-shutdown"
+		if e.Reason == "guest-shutdown" {
+			d.notePoweredOff()
+		}
 	}
 }
 
@@ -93,6 +95,9 @@ func (d *driver) Pause() error {
 	}
 	if err := d.network.pause(d.stopGuest); err != nil {
 		return err
+	}
+	if d.poweredOff {
+		return errors.New("the guest has powered itself off")
 	}
 	if d.stopped.IsZero() {
 		// Such a guest could be woken by an alarm, with nobody's consent.

@@ -19,6 +19,7 @@ const (
 	stateAsleep        = "suspended"
 	stateInternalError = "internal-error"
 	statePanicked      = "guest-panicked"
+	statePoweredOff    = "shutdown"
 )
 
 // halt is what the driver knows of stops that nobody has ordered.
@@ -47,11 +48,21 @@ func (d *driver) runState() (string, error) {
 		d.halt.state = answer.Status
 		d.Kill()
 	}
+	if answer.Status == statePoweredOff {
+		d.notePoweredOff()
+	}
 	if answer.Status == stateWaitsForDisk { // which says nothing new, unless events were missed
 		d.running, d.faults.halted = false, true
 		d.stopped = cmp.Or(d.stopped, time.Now())
 	}
 	return answer.Status, nil
+}
+
+// notePoweredOff has QEMU close its disk and exit. QEMU waits for that, or a guest that powers off between
+// two keepers would pass for dead.
+func (d *driver) notePoweredOff() {
+	d.poweredOff = true
+	d.Terminate()
 }
 
 // tendHalt asks why a guest has stopped although its gate is open, and says when to call it again.

@@ -168,7 +168,7 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, sh
 		return nil, shell, err
 	}
 	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,align=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, memory.HugePageSize, c.lend(int(ram.Fd()))))
-	c.Add(onlyMigratable)
+	c.Add(onlyMigratable, "-no-shutdown") // see notePoweredOff
 	c.addNetdev(m.Spec.Guest, d.network.tap)
 	if m.Staged {
 		c.Add("-incoming", "defer")
