@@ -1,9 +1,11 @@
 # Bug 854: a move drops the comments in a domain's metadata
 
-**Open.** An independent review left it as [a lead](leads-of-domains-and-tools.md), and one run in a lab showed it.
+**Fixed.** An independent review left it as [a lead](leads-of-domains-and-tools.md), and one run in a lab showed it.
 
-**Cause.** `vet.Walk` writes the definition anew, and leaves out every comment.
+**Cause.** `vet.Walk` writes the definition anew, and left out every comment.
 
-**Tries.** None. It could keep them inside `<metadata>`, as it has kept the pieces of text since [bug 784](bug-784-reordered-metadata.md).
+**Fix.** It keeps those inside an element of `<metadata>`.
 
-**Test.** `TestMetadataKeepsItsComments` is marked.
+**Cost.** A `<` in a comment becomes `&lt;`. Ferry searches libvirt's files as text, so another host could otherwise plant a job or a reboot there.
+
+**Test.** `TestMetadataKeepsItsComments`.

@@ -24,6 +24,9 @@ type element struct {
 	tail string
 }
 
+// comment is the name of an element that stands for a comment. Only metadata has any.
+const comment = "!--"
+
 type attribute struct{ name, value string }
 
 func parse(text string) (*element, error) {
@@ -41,6 +44,7 @@ func parse(text string) (*element, error) {
 			return nil, err
 		}
 		inner := open[len(open)-1]
+		inMetadata := len(open) > 3 && open[2].name == "metadata"
 		switch token := token.(type) {
 		case xml.StartElement:
 			child, err := newElement(token)
@@ -58,8 +62,12 @@ func parse(text string) (*element, error) {
 			}
 			inner.dropIndentation()
 			open = open[:len(open)-1]
+		case xml.Comment:
+			if inMetadata {
+				inner.children = append(inner.children, &element{name: comment, text: string(token)})
+			}
 		case xml.CharData:
-			if inMetadata := len(open) > 3 && open[2].name == "metadata"; inMetadata && len(inner.children) > 0 {
+			if inMetadata && len(inner.children) > 0 {
 				inner.children[len(inner.children)-1].tail += string(token)
 			} else {
 				inner.text += string(token)
@@ -100,6 +108,10 @@ func nameOf(name xml.Name) string {
 }
 
 func (e *element) write(out *strings.Builder) {
+	if e.name == comment { // which must not pass for markup where libvirt's files are searched as text
+		out.WriteString("<!--" + strings.ReplaceAll(e.text, "<", "&lt;") + "-->")
+		return
+	}
 	escape := func(text string) { _ = xml.EscapeText(out, []byte(text)) } // a Builder does not fail
 	out.WriteString("<" + e.name)
 	for _, a := range e.attributes {
