@@ -6,6 +6,9 @@ The source capped the figure, as if the watchdog had always acted. Without the c
 So keepers now say whether their guests run again, and for how long they have (`keeper.RunClock`). If the hypervisor has yet to obey, the source keeps asking until it reports the move.
 The event gave the last pause, and now gives the longest. A keeper of an earlier release gives no time, so its pause counts until the agent hears from it.
 
-**What is left, by reading.** A domain's pause counts from when its keeper hears of it. If that keeper or libvirtd is frozen just before, the figure is too short. The timestamp of QEMU's own event might mend that, and has not been tried.
+**A domain's pause** still counted from when its keeper heard of it, so a keeper or a libvirtd that was frozen just before made the figure too short. The keeper now passes on the timestamp of QEMU's own event, and the report counts from that.
+The watchdog does not: calling off a pause that is already too long would only add another. Every domain's reported pause grows by the event's delay.
 
-`TestAPauseThatIsCalledOffIsReportedWhole` failed without the fix, for a frozen keeper. `TestAPauseIsNotReportedToLastAsLongAsItsAgentSleeps` guards the other side. Both passed four runs under load. No test checks a domain's figure.
+**What is left, by reading.** If the frozen keeper or libvirtd is then killed, nobody hears the event, and the attempt reports no such pause.
+
+`TestAPauseThatIsCalledOffIsReportedWhole` failed without the fix, for a frozen keeper. `TestAPauseIsNotReportedToLastAsLongAsItsAgentSleeps` guards the other side. Both passed four runs under load. `TestADomainsPauseIsReportedFromWhenQEMUBeganIt` checks a domain's figure.

@@ -19,11 +19,22 @@ type lingeringPause struct {
 	took  atomic.Int64 // zero until it has ended
 }
 
+// unheard returns for how long a domain had been paused when this agent learned of that, as from a
+// keeper or a libvirt that was frozen.
+func (m *Outbound) unheard(pausedAt time.Time) time.Duration {
+	if kept := m.vm.Domain(); kept != nil && kept.StoppedAt().After(m.started) {
+		return max(pausedAt.Sub(kept.StoppedAt()), 0)
+	}
+	return 0
+}
+
 // noteCalledOff follows the order to resume. It sets the total of the last pause.
 func (m *Outbound) noteCalledOff(pausedAt time.Time) {
+	unheard := m.unheard(pausedAt)
+	pausedAt = pausedAt.Add(-unheard)
 	took, over := m.vm.PausedFor(pausedAt)
 	pause := &m.stats.Pause
-	pause.Stop = min(pause.Stop, took)
+	pause.Stop = min(pause.Stop+unheard, took)
 	pause.Pages = min(pause.Pages, took-pause.Stop)
 	pause.Commit = min(pause.Commit, took-pause.Stop-pause.Pages)
 	if m.stats.NoteCalledOff(took); over {

@@ -129,6 +129,9 @@ func (m *Outbound) run() (trace.Outcome, error) {
 		if outcome == trace.Moved {
 			last.took += m.stats.Pause.Pages - sentAfter // the handover's wait for the check
 			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, last.took, last.policy)})
+			unheard := m.unheard(last.pausedAt)
+			m.stats.Pause.Stop += unheard
+			m.stats.Pause.Total += unheard
 		}
 		if !errors.Is(err, errPauseRanLate) {
 			return outcome, err

@@ -57,7 +57,7 @@ func (k *domainKeeper) watchReboot(now situation) {
 	if !now.Reboot.Pending || now.daemon == nil || now.daemon == k.rebootWatch {
 		return
 	}
-	err := now.daemon.WatchQEMU(now.handle(), func(event libvirt.QEMUEvent) {
+	err := now.daemon.WatchQEMU(now.handle(), func(event libvirt.QEMUEvent, _ time.Time) {
 		if event.OutdatesReboot() {
 			_ = k.lockAndEdit(func(n *note) { n.Reboot = carriedReboot{} }) // if that fails, the domain boots once more
 		}

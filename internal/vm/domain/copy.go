@@ -11,6 +11,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Copy struct {
 	session int
 	gone    chan struct{}
 	settled atomic.Bool
+
+	stoppedAt atomic.Pointer[time.Time] // as in the last answer to a release or a resume
 
 	staged *ram.Staged           // nil unless this agent has staged the copy
 	opaque atomic.Pointer[error] // see NoteUnknownStream
@@ -358,6 +361,9 @@ func (c *Copy) call(q request, patience time.Duration) (r reply, err error) {
 	if err != nil {
 		return r, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
 	}
+	if q.Op == opResume || q.Op == opRelease {
+		c.stoppedAt.Store(&r.StoppedAt)
+	}
 	if q.Op == opResume {
 		c.Note(false, 0) // since the gate stays open in a domain's pause
 	}
@@ -443,6 +449,9 @@ func (c *Copy) Resume(label []byte) error {
 	}
 	return err
 }
+
+// StoppedAt returns when QEMU began the pause that has last been released or called off, or zero if that is not known.
+func (c *Copy) StoppedAt() time.Time { return *cmp.Or(c.stoppedAt.Load(), new(time.Time)) }
 
 // EndIfDead is for a released copy that is in doubt. If its QEMU has died, the copy is soon Gone, and its
 // definition is a Leftover.

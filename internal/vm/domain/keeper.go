@@ -281,6 +281,9 @@ func (k *domainKeeper) state() reply {
 	} else if !k.resumedAt.IsZero() {
 		r.RunningFor = time.Since(k.resumedAt)
 	}
+	if k.latest != nil {
+		r.StoppedAt = k.latest.stoppedAt
+	}
 	if k.note.Ending {
 		r.Gate = ""
 	}
@@ -322,7 +325,10 @@ func (k *domainKeeper) answer(q request) reply {
 			n.Unsettled = n.Unsettled && !q.Settled
 		}))
 	case opRelease:
-		return replyOf(k.release(q.Label))
+		if err := k.release(q.Label); err != nil {
+			return replyOf(err)
+		}
+		return k.state()
 	case opResume:
 		if err := k.resume(q.Label); err != nil {
 			return replyOf(err)

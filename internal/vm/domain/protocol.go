@@ -84,6 +84,7 @@ type reply struct {
 
 	Resuming   bool          `json:",omitempty"` // the gate is open, and a move still has the guest paused
 	RunningFor time.Duration `json:",omitempty"` // since the guest was last resumed
+	StoppedAt  time.Time     `json:",omitzero"`  // when QEMU stopped the guest, in the last attempt to send it
 
 	Incompatible bool `json:",omitempty"` // the mark of Error; see [fleet.Incompatible]
 	Version      int  `json:",omitempty"` // the keeper's keeperVersion

@@ -38,6 +38,7 @@ type sending struct {
 
 	performing context.Context // ends when libvirt has stopped sending; set before stream
 
+	stoppedAt time.Time // by QEMU's own word, which may be heard much later
 	deadline  time.Time // zero until the guest is paused; then when the watchdog resumes it
 	sealed    bool
 	holdsSeal bool // see Limits

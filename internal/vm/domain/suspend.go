@@ -3,6 +3,7 @@ package domain
 import (
 	"errors"
 	"slices"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
@@ -30,12 +31,15 @@ var (
 
 // watchStops lasts as long as the job's connection.
 func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Domain) error {
-	return job.WatchQEMU(domain, func(event libvirt.QEMUEvent) {
+	return job.WatchQEMU(domain, func(event libvirt.QEMUEvent, at time.Time) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		defer k.changed.Tell()
 		if event == libvirt.GuestPoweredOff {
 			k.notePoweredOff()
+		}
+		if event == libvirt.GuestStopped && s.stoppedAt.IsZero() {
+			s.stoppedAt = at
 		}
 		switch byCommand := s.stops.hear(event); {
 		case byCommand, event == libvirt.GuestStopped && s.performing == nil:

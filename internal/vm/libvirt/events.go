@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"syscall"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
@@ -56,15 +57,16 @@ func (e QEMUEvent) OutdatesReboot() bool {
 	return e == "POWERDOWN" || e == "RESET" || e == "RESET by the guest"
 }
 
-// WatchQEMU calls hear for each event, in order, and at last with an empty one. It needs no job, and ends with the connection.
-func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent)) error {
+// WatchQEMU calls hear for each event, in order, with QEMU's own time for it, and at last with an empty one.
+// It needs no job, and ends with the connection.
+func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent, time.Time)) error {
 	defer c.socket.keepOpen()()
 	events, err := c.SubscribeQEMUEvents(c.socket.open, domain.Name)
 	if err != nil {
 		return err
 	}
 	go func() {
-		defer hear("")
+		defer hear("", time.Time{})
 		for event := range events {
 			var details struct {
 				Status string
@@ -76,7 +78,7 @@ func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent)) error {
 			} else if details.Guest {
 				event.Event += " by the guest"
 			}
-			hear(QEMUEvent(event.Event))
+			hear(QEMUEvent(event.Event), time.Unix(int64(event.Seconds), 1000*int64(event.Microseconds)))
 		}
 	}()
 	return nil

@@ -57,7 +57,7 @@ func TestAHangUpMakesNoCall(t *testing.T) {
 		ended := make(chan struct{})
 		lifecycle, lifecycleErr := c.LifecycleEvents()
 		passes, passesErr := c.SubscribeEvents(virt.DomainEventIDMigrationIteration)
-		must.Do(t, errors.Join(lifecycleErr, passesErr, c.WatchQEMU(Handle("db", ""), func(QEMUEvent) { close(ended) })))
+		must.Do(t, errors.Join(lifecycleErr, passesErr, c.WatchQEMU(Handle("db", ""), func(QEMUEvent, time.Time) { close(ended) })))
 		hangUp()
 		<-lifecycle
 		<-passes

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
@@ -234,7 +235,7 @@ func (c *Conn) perform(domain virt.Domain, cookie []byte, socket string, flags v
 func (c *Conn) WatchLoad(domain virt.Domain) (<-chan QEMUEvent, error) {
 	loaded := make(chan QEMUEvent, 1)
 	var once sync.Once
-	return loaded, c.WatchQEMU(domain, func(event QEMUEvent) {
+	return loaded, c.WatchQEMU(domain, func(event QEMUEvent, _ time.Time) {
 		if event == MigrationCompleted || event == MigrationFailed || event == "" {
 			once.Do(func() { loaded <- event })
 		}
