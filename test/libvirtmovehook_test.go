@@ -165,7 +165,10 @@ func TestALeaveFollowsTheBootOfATransientDomainOnAnotherHost(t *testing.T) {
 	l, here, there := newLabWithExampleHook(t)
 	here.adopt(diskXML("/var/lib/volumes/r0h0/db.raw", "raw", "vda", ""))
 	here.endUnseen(func() { here.sh("virsh destroy db") })
+	here.sh("echo 'echo $FERRY_MOVE >/var/lib/told' >/var/lib/leave")
+	there.sh("echo 'echo $FERRY_MOVE >/var/lib/told' >/var/lib/prepare")
 	l.expect(0, "vm start db --at r1h0")
 	there.awaitTicks("db")
 	l.eventually("the volume is detached", func() bool { return here.succeeds("[ ! -L /var/lib/volumes/r0h0/db.raw ]") })
+	l.eventually("both hosts are told of the same move", func() bool { return here.succeeds("grep -x '%s' /var/lib/told", there.sh("grep . /var/lib/told")) })
 }

@@ -236,13 +236,13 @@ func (h *Host) CheckAdoption(vm string) error {
 // alone the definition of one that an operator has taken elsewhere with virsh, until the host reboots.
 func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 	domains := h.config.Domains
-	move := fleet.Move{From: h.config.Self.Name}
+	var move fleet.Move
 	look := func() (released, elsewhere bool, err error) {
 		if _, moving := domains.Markers.Read(m.UUID); moving || domains.Holds(m.Name) {
 			return false, false, nil
 		}
 		record, released, err := h.readDomain(h.ctx, m.Name, m.UUID)
-		move.To = record.VM.Host
+		move = bootFrom(h.config.Self.Name, record.VM)
 		released = released && domains.Adoptions().IsConfirmed(m.UUID)
 		return released, ownerOf(record, m.UUID, h.config.Self.Name) == domain.AnotherHost, err
 	}
@@ -284,7 +284,7 @@ func (h *Host) undefineIfLeftBehind(ctx context.Context, vm fleet.Spec) error {
 		err = errors.New("the ledger gives the domain to this host")
 	}
 	if err == nil {
-		err = domains.Undefine(ctx, vm, fleet.Move{From: self, To: record.VM.Host})
+		err = domains.Undefine(ctx, vm, bootFrom(self, record.VM))
 	}
 	if err != nil {
 		return fmt.Errorf("remove the definition that %s has left here: %w", vm.Name, err)

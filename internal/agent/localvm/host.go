@@ -9,7 +9,6 @@ package localvm
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -162,8 +161,8 @@ func (h *Host) Boot(ctx context.Context, name string) error { return h.boot(ctx,
 // BootDomain is Boot for a domain that libvirt has yet to start. See domain.Config.Boot.
 func (h *Host) BootDomain(ctx context.Context, name string, packed []byte, from string) error {
 	started := false
-	err := h.boot(ctx, name, func(spec fleet.Spec) error {
-		err := h.config.Domains.Boot(h.ctx, spec, packed, fleet.Move{ID: rand.Text(), From: from, To: h.config.Self.Name})
+	err := h.boot(ctx, name, func(vm fleet.VM) error {
+		err := h.config.Domains.Boot(h.ctx, vm.Spec, packed, bootFrom(from, vm))
 		started = err == nil
 		return err
 	})
@@ -174,7 +173,7 @@ func (h *Host) BootDomain(ctx context.Context, name string, packed []byte, from 
 }
 
 // boot calls start, unless that is nil, once the ledger has allowed the boot.
-func (h *Host) boot(ctx context.Context, name string, start func(fleet.Spec) error) error {
+func (h *Host) boot(ctx context.Context, name string, start func(fleet.VM) error) error {
 	done, err := h.awaitOtherBoots(ctx, name)
 	if err != nil {
 		return err
@@ -218,7 +217,7 @@ func (h *Host) boot(ctx context.Context, name string, start func(fleet.Spec) err
 		err = disk.CheckGeneration(h.config.Keepers.GuestDirs, spec.Guest.Disk, spec.Guest.DiskID, record.VM.DiskGeneration)
 	}
 	if err == nil && start != nil {
-		err, ctx = start(spec), h.ctx // a domain that has started is taken, even if the caller has gone
+		err, ctx = start(record.VM), h.ctx // a domain that has started is taken, even if the caller has gone
 	}
 	if err != nil {
 		h.room.vacate(spec)()

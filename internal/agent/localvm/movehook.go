@@ -2,6 +2,7 @@ package localvm
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -43,4 +44,9 @@ func placeOfDisks(disks localdisk.Labelled, move string) movehook.Place {
 		return movehook.Here
 	}
 	return movehook.Elsewhere
+}
+
+// bootFrom is what the hook is told of a domain that has changed hosts without a move. Both hosts work its ID out from the record.
+func bootFrom(host string, vm fleet.VM) fleet.Move {
+	return fleet.Move{ID: fmt.Sprintf("boot-%s-%d", vm.Domain.UUID, vm.Sequence), From: host, To: vm.Host}
 }

@@ -146,7 +146,7 @@ func (h *Hook) Prepare(ctx context.Context, move Move, offered Definitions, star
 		if err := h.payEarlier(ctx, state); err != nil {
 			return err
 		}
-		if _, _, err := h.Check(ctx, move, offered); err != nil {
+		if _, _, err := h.checkOnce(ctx, move, offered); err != nil {
 			return err
 		}
 		if err := h.incur(state, Debt{Move: move}, offered); err != nil {

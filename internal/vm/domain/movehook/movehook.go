@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/cores"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -99,8 +100,22 @@ const tryAgain = 75
 const firstSignal, lastSignal = 128 + 1, 128 + 64
 
 // Check asks whether this host may take a domain. It returns the edits that Prepare would make, and
-// the names of what Prepare would provide.
+// the names of what Prepare would provide. It repeats a check whose obstacle may pass, since a plan has
+// no next attempt.
 func (h *Hook) Check(ctx context.Context, move Move, offered Definitions) (edited Definitions, provides []string, err error) {
+	patience := checkPatience
+	if deadline, limited := ctx.Deadline(); limited {
+		patience = min(patience, time.Until(deadline)-leftToOtherChecks)
+	}
+	for began := time.Now(); ; {
+		edited, provides, err = h.checkOnce(ctx, move, offered)
+		if err == nil || fleet.IsIncompatible(err) || time.Since(began) > patience || !wait.For(ctx, firstRetry) {
+			return edited, provides, err
+		}
+	}
+}
+
+func (h *Hook) checkOnce(ctx context.Context, move Move, offered Definitions) (edited Definitions, provides []string, err error) {
 	if err := os.MkdirAll(h.checksDir(), 0o700); err != nil {
 		return edited, nil, err
 	}

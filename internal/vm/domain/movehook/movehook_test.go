@@ -145,6 +145,16 @@ func TestEveryPrepareThatFailsIsUndoneAndOnlyARefusalRulesTheHostOut(t *testing.
 	}
 }
 
+func TestAPlansCheckIsRepeatedOnlyIfItsObstacleMayPass(t *testing.T) {
+	for code, want := range map[string]string{"75": "check check", "1": "check"} {
+		s := newSite(t)
+		s.write("check", "[ -f $site/failed ] || { touch $site/failed; exit "+code+"; }")
+		if _, _, err := s.open(time.Minute).Check(t.Context(), first, offered); s.calls() != want || (err == nil) != (code == "75") {
+			t.Errorf("after the exit code %s the calls are %q, and the check gives %v", code, s.calls(), err)
+		}
+	}
+}
+
 func TestACallThatTakesTooLongIsKilledWithItsChildren(t *testing.T) {
 	for _, verb := range []string{"check", "prepare"} {
 		s := newSite(t)

@@ -12,6 +12,9 @@ const (
 	// A commit, an undo or a leave that fails is repeated after firstRetry, and then up to every lastRetry.
 	firstRetry, lastRetry = 500 * time.Millisecond, 15 * time.Second
 
+	// A plan's check is repeated for checkPatience, but not in the last leftToOtherChecks of the plan's time.
+	checkPatience, leftToOtherChecks = 5 * time.Second, 8 * time.Second
+
 	// judgeInterval is how often the ledger is asked about each call that is owed, and judgeTimeout how long it may take.
 	judgeInterval = 250 * time.Millisecond
 	judgeTimeout  = 5 * time.Second
