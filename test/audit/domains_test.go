@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"io"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,11 +39,12 @@ var counter = []byte{
 const libvirtScript = `
 hostname $1
 ` + libvirtd.OwnSysfs + `
-mkdir -p $2/etc $2/lib $2/log $2/cache $2/lab /run/ferry-lab/libvirt/$1
+mkdir -p $2.traces $2/etc $2/lib $2/log $2/cache $2/lab /run/ferry-lab/libvirt/$1
 mount --bind $2/etc /etc/libvirt
 for dir in lib log cache; do mount --bind $2/$dir /var/$dir; done
 mount --bind /run/ferry-lab $2/lab
 mount -t tmpfs tmpfs /run
+ln -s $2.traces /run/traces
 mkdir /run/ferry-lab /run/libvirt; mount --bind $2/lab /run/ferry-lab; mount --bind $2/lab/libvirt/$1 /run/libvirt
 { cat /etc/passwd; echo libvirt-qemu:x:64055:64055::/:/bin/false; } >/run/passwd
 { cat /etc/group; echo libvirt-qemu:x:64055:; } >/run/group
@@ -66,14 +65,14 @@ const domainXML = `<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/do
 <devices><controller type='usb' model='none'/><memballoon model='none'/>
 <interface type='bridge'><mac address='%s'/><source bridge='tenant'/><model type='virtio'/><rom enabled='no'/></interface>
 <disk type='file'><driver type='raw'/><source file='%s'/><target dev='vda' bus='virtio'/><shareable/></disk></devices>
-<qemu:commandline><qemu:arg value='-trace'/><qemu:arg value='runstate_set'/></qemu:commandline></domain>`
+<qemu:commandline><qemu:arg value='-trace'/><qemu:arg value='runstate_set'/>
+<qemu:arg value='-D'/><qemu:arg value='/run/traces/%%d.trace'/></qemu:commandline></domain>`
 
 // A domain is what the audit knows of a VM that libvirt owns.
 type domain struct {
 	hosts      []*node
 	mayGoBack  atomic.Bool // an operator has asked to boot or recover it since its count last fell
 	seenLately sync.Map    // when each of its QEMUs was last alive, by process id
-	logs       sync.Map    // each qemuLog that Ferry has redirected a QEMU to, by inode
 }
 
 // serve mounts a directory's files at another, as a file server would, and returns the server's process.
@@ -287,35 +286,12 @@ func (s *shift) replaceDomain(v *tenantVM, at *node) {
 	s.adopt(v, at)
 }
 
-// A qemuLog is a file in which one QEMU has logged its states.
-type qemuLog struct {
-	pid, net string
-	file     *os.File
-}
-
-// noteQEMUs notes which of the domain's QEMUs are alive. Ferry redirects their logs to files beside the
-// disk, and later deletes those, so noteQEMUs also keeps each such file open.
+// noteQEMUs notes which of the domain's QEMUs are alive.
 func (d *domain) noteQEMUs(name string) {
 	seen := now() - 0.05
 	for _, p := range processes() {
-		if p.runs() != name {
-			continue
-		}
-		d.seenLately.Store(fmt.Sprint(p.pid), seen)
-		for _, link := range get(filepath.Glob(procPath(p.pid, "fd/*"))) {
-			path, _ := os.Readlink(link) // it may have been closed
-			if filepath.Ext(path) != ".log" {
-				continue
-			}
-			file, err := os.Open(filepath.Join(home, "server", filepath.Base(path)))
-			if err != nil {
-				continue
-			}
-			var stat unix.Stat_t
-			must(unix.Fstat(int(file.Fd()), &stat))
-			if _, known := d.logs.LoadOrStore(stat.Ino, qemuLog{fmt.Sprint(p.pid), p.net, file}); known {
-				file.Close()
-			}
+		if p.runs() == name {
+			d.seenLately.Store(fmt.Sprint(p.pid), seen)
 		}
 	}
 }
@@ -324,28 +300,19 @@ func (d *domain) noteQEMUs(name string) {
 var stateChange = regexp.MustCompile(`(?m)^(\d+)@([0-9.]+):runstate_set .* new_state \d+ \((.*)\)$`)
 
 // stateChanges returns the matches of stateChange for each QEMU of a host, by process id.
-func (d *domain) stateChanges(name string, host *node) map[string][][]string {
+func stateChanges(host *node) map[string][][]string {
 	changes := map[string][][]string{}
-	log, _ := os.ReadFile(filepath.Join(host.libvirtDisk(), "log/libvirt/qemu", name+".log"))
-	for life := range strings.SplitSeq(string(log), "starting up libvirt") { // of one QEMU
-		if found := stateChange.FindAllStringSubmatch(life, -1); found != nil {
-			changes[found[0][1]] = found // the first is of its main thread
-		}
-	}
-	for _, kept := range d.logs.Range {
-		if log := kept.(qemuLog); log.net == host.net {
-			text := get(io.ReadAll(io.NewSectionReader(log.file, 0, math.MaxInt64)))
-			changes[log.pid] = append(changes[log.pid], stateChange.FindAllStringSubmatch(string(text), -1)...)
-		}
+	for _, path := range get(filepath.Glob(host.libvirtDisk() + ".traces/*.trace")) {
+		changes[strings.TrimSuffix(filepath.Base(path), ".trace")] = stateChange.FindAllStringSubmatch(string(get(os.ReadFile(path))), -1)
 	}
 	return changes
 }
 
 // runs reads what each QEMU has logged of its state. A run that has no end there lasted until its QEMU was last seen.
-func (d *domain) runs(name string) []*record.Run {
+func (d *domain) runs() []*record.Run {
 	var runs []*record.Run
 	for _, host := range d.hosts {
-		for pid, changes := range d.stateChanges(name, host) {
+		for pid, changes := range stateChanges(host) {
 			slices.SortStableFunc(changes, func(a, b []string) int { return cmp.Compare(a[2], b[2]) }) // times have one width
 			var open *record.Run
 			for _, change := range changes {

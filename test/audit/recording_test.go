@@ -377,7 +377,7 @@ func (s *shift) end() {
 	}
 	for _, v := range s.vms {
 		if v.domain != nil {
-			r.Runs[v.name] = v.domain.runs(v.name)
+			r.Runs[v.name] = v.domain.runs()
 		}
 	}
 	for _, h := range s.heirs {

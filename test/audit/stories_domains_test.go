@@ -162,7 +162,7 @@ func holdADomainToItsLimits(s *shift) {
 		_, _, there := s.ends()
 		moved := s.moveUnder(blow{kind: c[0], vm: v.name}, c[1], "paused", 4, "--to", there.name)
 		s.comesToRest()
-		paused := longestPause(v.domain.runs(v.name), moved.From)
+		paused := longestPause(v.domain.runs(), moved.From)
 		s.t.Logf("%v: paused for %.2f s", c, paused)
 		s.require("P112", paused <= maxSilence+slack, "%v has paused %s for %.2f s, under a %s at its %s", moved, v.name, paused, c[0], c[1])
 	}
@@ -174,7 +174,7 @@ func holdADomainToItsLimits(s *shift) {
 	})
 	drain := s.expect("P112", succeeds, "drain", here.name, "--at", "6s", "--deadline", "30s", "--id", "later", "--detach")
 	s.expect("P112", succeeds, "attach", "later")
-	early := slices.ContainsFunc(v.domain.runs(v.name), func(r *record.Run) bool { return r.Paused && r.To > drain.From && r.To < drain.From+6 })
+	early := slices.ContainsFunc(v.domain.runs(), func(r *record.Run) bool { return r.Paused && r.To > drain.From && r.To < drain.From+6 })
 	s.require("P112", !early, "%s was paused before the window of %v", v.name, drain)
 	s.insist("undrain", here.name)
 
@@ -198,7 +198,7 @@ func strikeADomainsPreparedDrains(s *shift) {
 			sleep(pick(s, 0.1, 1, 4))
 			undo()
 			s.insist(prepared.Args...)
-			paused := slices.ContainsFunc(v.domain.runs(v.name), func(r *record.Run) bool { return r.Paused && r.To > prepared.From })
+			paused := slices.ContainsFunc(v.domain.runs(), func(r *record.Run) bool { return r.Paused && r.To > prepared.From })
 			s.require("P142", !paused && s.answers(v), "%v has paused %s", prepared, v.name)
 
 			b := blow{kind: pick(s, kinds...), vm: v.name}

@@ -83,14 +83,14 @@ func isLogOption(argument string) bool {
 	return argument == "-d" || argument == "-trace" || argument == "--trace"
 }
 
-// ownLog is the file of QEMU's option -D, or empty.
+// ownLog is the file of QEMU's option -D, or empty. QEMU puts its process ID in place of a %d.
 func ownLog(pid int) string {
 	arguments := argumentsOf(pid)
 	i := slices.Index(arguments, "-D")
 	if i < 0 || i == len(arguments)-1 {
 		return ""
 	}
-	_, path := findDescriptor(pid, filepath.Base(arguments[i+1]))
+	_, path := findDescriptor(pid, strings.Replace(filepath.Base(arguments[i+1]), "%d", strconv.Itoa(pid), 1))
 	return path
 }
 
