@@ -7,11 +7,12 @@
 | Option | Result |
 | --- | --- |
 | **Refuse to adopt a domain that has a member's address** | Built. |
+| **Refuse a domain that has a MAC of the leading controller's machine** | Built later. It needs no address. The machine's UUID would be surer, but only root can read it. |
 | Let domains start after a timeout | Not built. A host cannot tell a control plane that is down from one that has evacuated it and is out of reach. |
 | A policy that exempts a domain from both the hold and evacuations | Not built. It would let such a domain migrate, but is a new feature. |
 
-**What stays.** Ferry knows only the addresses that libvirt has seen, and only at the adoption. It does not recognise a domain that runs a controller and no member.
+**What stays.** Ferry knows only the addresses that libvirt has seen, and only at the adoption. It does not recognise a standby controller. Each control machine would have to publish its MACs.
 
 **Cost.** Such a domain is moved with `virsh`.
 
-**Test.** `cli.TestNoDomainThatRunsTheStoreIsAdopted` failed without the fix.
+**Test.** `cli.TestNoDomainThatRunsTheStoreIsAdopted` failed without the fix. `provision.TestAControllerDoesNotAdoptItsOwnDomain` covers the second refusal. No test runs a control plane in a domain, so the rest has no marked test.

@@ -167,7 +167,7 @@ func (c *Creator) adopt(ctx context.Context, domain foundDomain, wishes adoption
 	if old, found := c.Fleet.FormerName(domain.host, domain.Name, domain.Uuid); found {
 		return refusalFor(repair.Renamed(old, domain.Name))
 	}
-	if err := c.checkRunsNoMember(domain); err != nil {
+	if err := checkIsNoControlMachine(domain.Domain, c.Ledger.Members(), ownCards()); err != nil {
 		return err
 	}
 	var boots map[string]power.Boot
@@ -182,17 +182,6 @@ func (c *Creator) adopt(ctx context.Context, domain foundDomain, wishes adoption
 		_, err = boots[domain.Name]()
 	}
 	return err
-}
-
-// checkRunsNoMember fails if libvirt has seen the domain use the address of a member of the store.
-func (c *Creator) checkRunsNoMember(domain foundDomain) error {
-	for _, member := range c.Ledger.Members() {
-		if slices.ContainsFunc(domain.Interfaces, func(card *agentv1.DomainInterface) bool { return slices.Contains(card.Ips, member.String()) }) {
-			return fmt.Errorf("the domain has the address %s of a member of Ferry's store, and an adopted domain cannot autostart until that store is up; "+
-				"leave the domain to libvirt, and move it with virsh", member)
-		}
-	}
-	return nil
 }
 
 func refusalFor(wrong *ferryv1.WrongRecord) error {
