@@ -31,7 +31,10 @@ locks itself, and asks only once the storage has answered (`vm/libvirt/stall.go`
 The controller still takes a wait in the first pass for a crawl, and may try another destination. That costs the copying, and no longer the guest.
 
 **A limit: a stall that begins after the last test.** The destination may not run until the source's writes are on the storage and its locks are free, so a pause must use the storage. It cannot be called off meanwhile: QEMU waits for the storage in a system call while it holds its main lock, so it obeys no command, and
-no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsADomainPausedOnlyUntilItAnswers` asserts the limit.
+no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` had been turned round to require that, and has its mark back.
+
+A review of the stated limits saw that block devices were not tested at all. Each is now read past the cache, as often as an image's lock is tested. `TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU` shows that the read reaches the device, and no test stalls one under a guest.
+A network disk is still not tested. Only QEMU has its connection, and the monitor's `qemu-io` either waits in the main loop, which would stop the guest, or does not say when it has finished.
 
 **Fixed on hosts with no lock manager: a source's libvirtd that died in the pause** kept the guest paused. The keeper now cancels the migration at QEMU's monitor, and resumes a guest that has been sent (`vm/domain/monitor.go`).
 It does so only behind an open gate, once the attempt has failed and can no longer be released, which is where it already ran the guest for a moment for [bug 71](bug-71-a-command-after-libvirtd-restarts.md). It must be able to read `qemu.conf`,

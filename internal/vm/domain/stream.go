@@ -113,7 +113,7 @@ func (s *Sending) start(cookie []byte, noteHeld func(bool)) (_ *heldStream, n no
 	}
 	n, _ = s.copy.files.read() // after an error, the stream waits for no disk
 	noteHeld(true)
-	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryLocks, noteHeld: noteHeld}, n, nil
+	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryStorage, noteHeld: noteHeld}, n, nil
 }
 
 // Next waits for news. The error is keeper.ErrNotPaused if the watchdog has ended the attempt.

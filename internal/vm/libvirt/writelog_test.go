@@ -330,6 +330,10 @@ func TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU(t *testing.T) {
 	if q.Probe()(); reads() == before {
 		t.Error("the probe has not reached the device")
 	}
+	before = reads()
+	if err := (Disks{Files: []File{{Path: device, Device: "volume"}}}).TryStorage(); err != nil || reads() == before {
+		t.Error("the test of the storage before a pause has not reached the device:", err)
+	}
 }
 
 // Bug 802. A power cut leaves the socket of a log's server, and the domain may get the same directory again.
