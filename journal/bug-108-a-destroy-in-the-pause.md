@@ -9,6 +9,7 @@
 **The fix.** The keeper refuses the release if a SIGTERM waits for QEMU, or if libvirt has said that it has destroyed the domain. QEMU then goes on and obeys, and the domain is `stopped`. A QEMU that has only crashed by then is still released, which saves its guest.
 
 After the release the guest is the destination's, and may already run there. The command then ends only the paused copy that is left behind, and [the guide](../docs/libvirt.md) says so. Passing it on would destroy a running guest whenever somebody cleared such a copy away.
+We see no fix for that. Both wishes reach the source as the same signal, and libvirt calls no hook that could refuse the command.
 
 **The cost.** The keeper reads one file of `/proc` in the pause.
 

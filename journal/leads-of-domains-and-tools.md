@@ -9,16 +9,15 @@ Two independent reviews of 8d6a4501 listed leads that they had no time for. Each
 | A restart after a restore clears the warning about a backup's definition. | [782](bug-782-a-restart-hides-a-restore.md) |
 | A `prepare` that exits with 255 is retried until the deadline. | [783](bug-783-a-hook-exits-with-255.md) |
 | A move reorders mixed text in `<metadata>`. | [784](bug-784-reordered-metadata.md) |
+| A move drops comments in `<metadata>`. | [854](bug-854-comments-in-metadata.md) |
+| A `check` that exits with 75 refuses the whole job, and `leave` has an empty `FERRY_MOVE`. | [940 and 941](bug-940-a-hook-that-says-try-again.md) |
 
 ## Reproduced, and open
 
-None loses a VM or its data. Only the dropped comments, [bug 854](bug-854-comments-in-metadata.md), have a marked test.
+None loses a VM or its data.
 
 | Lead | What the trial showed | A fix to try |
 | --- | --- | --- |
-| A `check` that exits with 75 refuses the whole job. | It did so in the plan of a move to one host, and nothing was changed. | Repeat such a check within the plan's 15 s. |
-| `leave` has an empty `FERRY_MOVE`. | That is so after `ferry vm start --at`. | Keep the boot's ID where the old host can read it. |
-| A move drops comments in `<metadata>`. | It did. | Keep them as tokens. |
 | A restore undoes a host's later growth. | The host had its old memory, and its agent was unhealthy. A cordon and an uncordon cured both. | Take the host's shape from the controllers' backups. |
 | A former member rejoins with an old `members.json`. | An absent address was written into that file. Beside serving members, the member corrected the file. When all restarted, the store waited for that address, and advised `ferry store begin`. | Date the file, and ignore one that is older than the best disk. |
 
@@ -32,10 +31,6 @@ None loses a VM or its data. Only the dropped comments, [bug 854](bug-854-commen
 | `blockcopy --shallow` kills the arriving QEMU. | By reading: this is bug 512, and `test/libvirtanycommand_test.go` has that command. |
 | A repeated evacuation boots VMs that were stopped since. | By reading: a stop now strikes its VM from each evacuation. Bug 782 was a way round that. |
 | Events omit labels. | This is [bug 566](bug-566-events-leave-out-maps.md). |
-
-## Not tried
-
-Both were seen in an upgrade from 85a756e2.
-
-- `vm create --require` is accepted beside agents that are too old for it. By reading, only `vm policy` has the check, and no agent of 8d6a4501 is too old.
-- Upgraded hosts went on probation in busy runs.
+| A hook's exit code 255, which `ssh` gives for a passing failure, rules a host out. | That is the hook's contract, and [bug 783](bug-783-a-hook-exits-with-255.md) was the opposite. A Perl `die` or an `exit(-1)` gives 255 too. |
+| `vm create --require` is accepted beside agents of 85a756e2, which are too old for it. | By reading: the check in `settings/policy.go` is for agents that report no software, and every agent since 8d6a4501 does. It still holds in an upgrade straight from 85a756e2. |
+| Hosts went on probation in busy upgrades from 85a756e2. | By reading: `Tracker.NotePoll` pardons a restart only if the last agent noted its orderly stop, which 85a756e2 does not do and 8d6a4501 does. It was not played again. |
