@@ -88,6 +88,26 @@ func TestNoEvacuationDropsAnEditThatTheLedgerHasMissed(t *testing.T) {
 	there.awaitTicks("db")
 }
 
+// Bug 963.
+func TestNoEvacuationDropsAnEditOfATransientDomain(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	for _, name := range []string{"db", "unedited"} {
+		here.adoptOther(name, "")
+		here.sh("virsh undefine %s", name)
+		l.awaitDefinition(name, func(p libvirt.Portable) bool {
+			return p.Transient && p.Log.Mark != "" && here.succeeds("sleep 1; grep %s %s.revision", p.Log.Revision.Digest, p.Log.Path)
+		})
+	}
+	here.sh(silence)
+	noted := func() string { said, _ := here.attempt("cat %s/.ferry-*.revision", l.shared); return said }
+	before := noted()
+	here.sh("virsh destroy unedited; virsh desc db --title edited")
+	soon(func() bool { return noted() != before })
+	here.cutPower()
+	l.expect(1, "host evacuate r0h0 --fenced", "would lose its last edit")
+	there.awaitTicks("unedited")
+}
+
 func TestNoEvacuationDropsAnEditThatNoAgentHasSeen(t *testing.T) {
 	l, here, _ := newLibvirtLab(t)
 	here.adoptOther("db", "")

@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -10,6 +11,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +35,39 @@ const (
 	maxRevisionBytes = 16 << 10
 )
 
-func currentRevision(name, nvramPath string) (e Revision, err error) {
+// transientPrefix begins the Digest of a transient domain.
+const transientPrefix = "transient-"
+
+// guestsOwn matches what changes in a running domain's definition without an edit.
+var guestsOwn = regexp.MustCompile(`(?s) state='(dis)?connected'| tray='\w+'|<current(Memory)? .*?</|<clock .*?>|\s*<mirror .*?</mirror>`)
+
+// transientDigest takes the daemon's file of a running domain's state. It is empty if that has no definition.
+func transientDigest(status []byte) string {
+	_, definition, found := bytes.Cut(status, []byte("\n  <domain "))
+	if !found {
+		return ""
+	}
+	return fmt.Sprintf("%s%x", transientPrefix, sha256.Sum256(guestsOwn.ReplaceAll(definition, nil)))
+}
+
+// definitionDigest returns last for a transient domain that has ended, since that is no edit.
+func definitionDigest(name, last string) (string, error) {
+	text, err := os.ReadFile(definitionFile(name))
+	if !errors.Is(err, os.ErrNotExist) {
+		return fmt.Sprintf("%x", sha256.Sum256(text)), err
+	}
+	status, err := os.ReadFile(filepath.Join(DefaultDaemon.pidFiles(), name+".xml"))
+	switch {
+	case !errors.Is(err, os.ErrNotExist):
+		return transientDigest(status), err
+	case strings.HasPrefix(last, transientPrefix):
+		return last, nil
+	}
+	return "undefined", nil
+}
+
+// currentRevision takes the NVRAMPath from the last.
+func currentRevision(name string, last Revision) (e Revision, err error) {
 	modified := func(path string) int64 {
 		file, errFile := os.Lstat(path)
 		if errFile == nil {
@@ -42,12 +77,12 @@ func currentRevision(name, nvramPath string) (e Revision, err error) {
 		}
 		return 0
 	}
-	text, errText := os.ReadFile(definitionFile(name))
-	if errText != nil && !errors.Is(errText, os.ErrNotExist) { // a transient domain has no file
-		return e, errText
+	digest, err := definitionDigest(name, last.Digest)
+	if err != nil {
+		return e, err
 	}
 	flags := Autostart{Always: modified(always.link(name)) != 0, Once: modified(once.link(name)) != 0}
-	e = Revision{fmt.Sprintf("%x", sha256.Sum256(text)), flags, nvramPath, modified(nvramPath)}
+	e = Revision{digest, flags, last.NVRAMPath, modified(last.NVRAMPath)}
 	return e, err
 }
 
@@ -67,8 +102,9 @@ func (u User) readRevision(log string) (e Revision, err error) {
 
 // writeRevision brings the file beside a log up to date. The caller holds the domain's lockLog.
 func (u User) writeRevision(log, name, nvramPath string) (Revision, error) {
-	now, err := currentRevision(name, nvramPath)
-	if written, _ := u.readRevision(log); err != nil || written == now { // there may be no file yet
+	written, _ := u.readRevision(log) // there may be no file yet
+	now, err := currentRevision(name, Revision{Digest: written.Digest, NVRAMPath: nvramPath})
+	if err != nil || written == now {
 		return now, err
 	}
 	text, _ := json.Marshal(now) // of plain fields, so it cannot fail
@@ -82,7 +118,7 @@ func (u User) writeRevision(log, name, nvramPath string) (Revision, error) {
 // storage only if the Revision is no longer last, which is what the previous call returned.
 func (a Adoptions) NoteEdits(domain Marker, last Revision) (Revision, error) {
 	log := a.imageLog(domain.UUID)
-	if now, err := currentRevision(domain.Name, last.NVRAMPath); err != nil || log == "" || now == last {
+	if now, err := currentRevision(domain.Name, last); err != nil || log == "" || now == last {
 		return last, err
 	}
 	owner := ownerOfPath(log + revisionSuffix) // first, so that storage which has stalled holds no lock
@@ -111,7 +147,7 @@ func (w *EditWitness) Look(a Adoptions, domain Marker) {
 	if log == "" {
 		return
 	}
-	now, err := currentRevision(domain.Name, w.seen.NVRAMPath)
+	now, err := currentRevision(domain.Name, w.seen)
 	if err != nil || now != w.seen {
 		*w = EditWitness{seen: now}
 		return
