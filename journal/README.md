@@ -334,7 +334,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 125: a host vouches while it launches a VM that the store has forgotten](bug-125-vouching-while-it-launches.md) | Fixed. |
 | [Bug 126: a former leader's late request destroys a new VM of the same name](bug-126-a-late-stop.md) | Fixed. |
 | [Bug 127: a stray copy passes for a new VM of its name](bug-127-a-stray-passes-for-a-new-vm.md) | Fixed. |
-| [Bug 128: a move wakes a sleeping domain, and freezes it until the job's deadline](bug-128-a-sleeping-guest.md) | Fixed. |
+| [Bug 128: a move wakes a sleeping domain, and freezes it until the job's deadline](bug-128-a-sleeping-guest.md) | Fixed in part. |
 | [Bug 129: a domain that is off its tenant's network is listed as running](bug-129-an-interface-plugged-in-again.md) | Fixed. |
 | [Bug 130: a renamed domain is adopted "on your own network", and is on none](bug-130-a-renamed-domain.md) | Fixed. |
 | [Bug 131: `ferry vm adopt` fails because Ferry adopts the same domain](bug-131-two-adoptions-at-once.md) | Fixed. |
@@ -350,7 +350,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
-| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed, up to a stated limit. |
+| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
@@ -554,7 +554,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 698: a running domain with a local disk in libvirt's own directory cannot move](bug-698-a-disk-in-libvirts-directory.md) | Fixed. |
 | [Bug 699: a paused drain gives up long before its deadline](bug-699-a-paused-drain-gives-up.md) | Fixed. |
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
-| [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
+| [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | QEMU's own, and only without KVM. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
 | [The leads of two reviews of local disks](leads-on-local-disks.md) | Two are fixed, and three refusals are open. |
 | [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed. |
@@ -593,7 +593,13 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Open. |
 | [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Open. |
-| [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Open. |
+| [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |
+| [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
+| [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
+| [Bugs 940 and 941: a hook's passing failure refuses a job, and its `leave` has no ID](bug-940-a-hook-that-says-try-again.md) | Fixed. |
+| [Bug 942: a QEMU whose log has its process ID in the name gets no log of images](bug-942-a-log-with-a-process-id.md) | Fixed. |
+| [Bug 943 (K11): wrong bytes that no check sees](bug-943-bytes-that-no-check-sees.md) | Open. |
+| [Bug 963: an evacuation drops a transient domain's edits](bug-963-an-edit-of-a-transient-domain.md) | Fixed. |
 | [Bug 810: a stop loses a transient domain's definition](bug-810-a-stop-before-the-first-save.md) | Fixed. |
 | [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |

@@ -14,7 +14,7 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [818](bug-818-a-booting-vm-that-moves.md) | 2 | A spread group's next VM is restarted once the booting one has moved live. | Only the host that booted it says that it boots. |
 | [the rest of 804](bug-804-a-reboot-overfills-a-host.md) | 2 | By reading, enlarged domains that reboot at once can overfill their host. | The growth is not reserved. |
 | [the rest of 669](bug-817-an-orphan-route-after-a-restore.md) | 2 | A restore forgets a disconnected external VM that had replaced one of its name. | Nothing would withdraw the old one's route. |
-| [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only a domain that libvirt has seen with a member's address. |
+| [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
 | [the rest of 689](bug-689-a-crash-passes-for-a-reboot.md) | 2 | By reading, a crash passes for a command's reboot if the agent is of 8d6a4501, or had been stopped by hand. | That agent reports no crash. |
@@ -23,7 +23,7 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 667](bug-667-a-restart-in-vain.md) | 3 | A dry run plans a restart that the drain then refuses, because the domain's disk cannot follow. | Only the restart itself checks the copy. |
 | [the rest of K73](bug-k73-a-restart-pauses-schedules.md) | 3 | A schedule stays paused after a restart of the store, if the leader changes before the store is proved intact. | Only the leader that paused it resumes it. |
 | [the rest of 558](bug-558-disks-that-pass-a-dry-run.md) | 3 | A dry run passes a domain's disk of several TiB, whose move then needs a larger `max_silence`. | It does not count the time to read the bitmap. |
-| [the rest of 563](bug-563-a-pause-is-understated.md) | 3 | By reading, a domain's pause is reported too short if its keeper or libvirtd is frozen as it begins. | It counts from when the keeper hears of it. |
+| [the rest of 563](bug-563-a-pause-is-understated.md) | 3 | By reading, a domain's pause is not reported if its keeper or libvirtd is frozen as it begins, and is then killed. | Nobody hears QEMU's event. |
 
 ## Caused or left by a fix
 
@@ -44,7 +44,7 @@ None of these loses a VM or its data.
 | Entry | What happens |
 | --- | --- |
 | [Runs on real hosts](runs-on-real-hosts.md) | A starved destination loses its prepared copies when its agent restarts. |
-| [Leads of domains and tools](leads-of-domains-and-tools.md) | A hook's `check` that exits with 75 refuses the job. `leave` has an empty `FERRY_MOVE`. A restore undoes a host's growth. An old `members.json` makes the store wait for a former member. |
+| [Leads of domains and tools](leads-of-domains-and-tools.md) | A restore undoes a host's growth. An old `members.json` makes the store wait for a former member. |
 | [Leads on local disks](leads-on-local-disks.md) | A running domain is refused if its local disk is a pool's volume, or is only in its next boot's definition. A return is refused after a `blockcommit`. |
 
 ## Failures on an overloaded machine
@@ -56,7 +56,6 @@ These came while the gate shared its cores with other labs. Their causes are not
 
 ## Leads
 
-- A move hook's exit code 255, which ssh gives for a passing failure, rules a host out.
 - A base that is named by `..` behind a linked directory is copied from the wrong place, and the move then aborts.
 - A drain once left a stopped transient domain with a local disk, and did not name it.
 - An agent that answers a fence's poll, and misses the next, may be fenced with no probe.
@@ -68,4 +67,4 @@ These came while the gate shared its cores with other labs. Their causes are not
 - A rollout that repeats a job's id with other preferred or avoided places may be refused by `AddsTerms`.
 - The list of hosts that take pushed routes may be wrong if leaders alternate during a rotation of the authority.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
-- The entries on [domains and tools](leads-of-domains-and-tools.md#not-tried) and on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) have more.
+- The entry on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) has more.
