@@ -223,6 +223,8 @@ func (m *move) awaitSettlement() {
 			m.to.settleDisk(name, m.From, m.from.disks[name].label)
 		}
 		m.end(trace.Report{Outcome: trace.Moved, Sequence: m.staged.label.Sequence, Digest: 1, Frozen: 1})
+	case m.hasDisk() && m.inDoubt() && m.from.reachesStore() && m.from.record(m.spec.Name).VM.Host == m.To: // the record has followed the disk
+		m.from.discard(m.spec.Name)
 	case m.report == nil && m.inDoubt():
 		m.w.count("moves in doubt")
 		m.report = &trace.Report{Outcome: trace.InDoubt, Reason: m.To + " vanished", Started: m.started}
