@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -36,6 +38,58 @@ func TestAVMWaitsForItsOnlyFastDestinationBeforeItIsRestarted(t *testing.T) {
 			}
 			if did != story.want {
 				t.Errorf("after %v the drain did %q, want %q", s.now.Sub(s.job.Started), did, story.want)
+			}
+		})
+	}
+}
+
+// Bugs 815 and 776. The VM can move live only to r1h0, which is away when the drain is admitted.
+func TestADrainThatIsAdmittedWithoutItsOnlyLiveDestinationWaitsForIt(t *testing.T) {
+	for name, story := range map[string]struct {
+		scheduled, refused bool // by r2h0, which is otherwise too slow
+		deadline, away     time.Duration
+		want               string
+	}{
+		"a window opens":              {true, false, time.Minute, 20 * time.Second, "start to r1h0"},
+		"a drain is ordered":          {false, false, time.Minute, 20 * time.Second, "start to r1h0"},
+		"it stays away":               {true, false, time.Minute, time.Hour, "restart"},
+		"there is no time to wait":    {true, false, 8 * time.Second, time.Hour, "restart"},
+		"no other can run it":         {true, true, time.Minute, 20 * time.Second, "start to r1h0"},
+		"nor does that one come back": {true, true, time.Minute, time.Hour, "restart"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart})
+			s.vm.Hypervisor, s.hosts["r1h0"].Silent, s.job.Order.Deadline = fleet.Standin, true, durationpb.New(story.deadline)
+			s.State, s.job = newState(), New(s.job.Order, "ann", s.now)
+			s.task, s.job.isRedraft = s.job.Add(s.vm.Spec, "r0h0"), story.scheduled
+			s.Assign(s.job, map[string][]string{"r0": {"r0h0"}}, &View{})
+			if story.refused {
+				s.task.setCompatibility("r2h0", "its CPU is too old")
+			} else {
+				s.hosts["r2h0"].Link = 100 * fleet.Mbit
+			}
+			hot := precopy.Profile{Memory: fleet.GiB, NonZero: fleet.GiB, Curve: []precopy.Point{{Within: 10 * time.Second, Written: fleet.GiB}}}
+			for a := NewAdmission(s.job); s.job.Plan == nil; s.now = s.now.Add(500 * time.Millisecond) {
+				a.AddProfiles(s.job.Tasks, map[string]precopy.Profile{"a": hot}, true)
+				trial := a.NewTrial(s.State, s.view(), 0, s.now)
+				if trial.Plan(); a.Next(trial, s.now).Kind == Decide {
+					a.Conclude(trial, s.now)
+				}
+			}
+			if s.job.Outcome != "" {
+				t.Fatalf("the drain is %s: %v", s.job.Outcome, s.job.Plan.Blockers)
+			}
+			s.Accept(s.job, s.now)
+			s.Start(s.job, s.now)
+			did := ""
+			for ; did != "restart" && !strings.Contains(did, "start to") && s.now.Before(s.job.Due); did = s.turn(100 * time.Millisecond) {
+				s.hosts["r1h0"].Silent = s.now.Sub(s.job.Started) < story.away
+				if did == "profile" {
+					s.SetProfile(s.task, hot)
+				}
+			}
+			if did != story.want {
+				t.Errorf("after %v the drain did %q, want %q; the task is %s: %s", s.now.Sub(s.job.Started), did, story.want, s.task.State, s.task.Reason)
 			}
 		})
 	}

@@ -34,6 +34,8 @@ type Admission struct {
 	// Experience may be set before the first trial.
 	Experience Experience
 
+	liveOptions map[*Task]liveOption
+
 	profileRounds int // how often the hosts have given new profiles
 	roomRounds    int // how often a plan has added extra moves
 	offerRounds   int // how often they have been asked whether they can run the VMs
@@ -41,7 +43,7 @@ type Admission struct {
 
 // NewAdmission begins the admission of a draft, which has a task for each of its VMs.
 func NewAdmission(draft *Job) *Admission {
-	return &Admission{draft: draft}
+	return &Admission{draft: draft, liveOptions: map[*Task]liveOption{}}
 }
 
 // A Step is what the caller has to do next.
@@ -268,6 +270,7 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 	case j.Order.DryRun:
 		j.End(JobPlanned, now)
 	}
+	a.awaitAbsentHosts(now)
 }
 
 func describeBlocker(b plan.Blocker) *ferryv1.Blocker {

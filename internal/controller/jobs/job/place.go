@@ -47,7 +47,7 @@ type Placement struct {
 	// Plan sets these.
 	blockers      map[*plan.Transfer]plan.Blocker
 	extra         []*plan.Transfer
-	tooHotForAll  map[string]bool // by VM: even for the hosts and paths that are failing now
+	stuckForAll   map[string]bool // by VM: even for the hosts and paths that are failing now
 	usesUnhealthy bool
 }
 
@@ -156,27 +156,11 @@ func (p *Placement) Plan() {
 		p.blockers[b.Transfer] = b
 	}
 	for i, m := range p.moves {
-		if p.tasks[i].mayRestart && p.blockers[m].Kind == plan.Policy {
-			p.tooHotForAll = p.findTooHotForAll()
+		if p.tasks[i].mayRestart && callsForRestart(p.blockers[m]) {
+			p.stuckForAll = p.findStuckForAll()
 			break
 		}
 	}
-}
-
-// findTooHotForAll places the moves as if every host answered, and no path had failed.
-func (p *Placement) findTooHotForAll() map[string]bool {
-	hosts, _ := p.view.AssumeAnswering(func(string) bool { return true })
-	moves := plan.Clone(p.moves)
-	for i, m := range moves {
-		m.Barred = p.tasks[i].unsuitable
-	}
-	tooHot := map[string]bool{}
-	for _, b := range plan.Place(hosts, moves) {
-		if b.Kind == plan.Policy {
-			tooHot[b.Transfer.VM.Name] = true
-		}
-	}
-	return tooHot
 }
 
 // countEndangered counts the queued moves to hosts that keep failing, or that keep failing that VM. A
@@ -257,10 +241,11 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 		}
 	}
 	b, blocked := p.blockers[planned]
-	if task.tooHotSince = cmp.Or(task.tooHotSince, now); !blocked || b.Kind != plan.Policy || task.Parent.isHeldBack() {
-		task.tooHotSince = time.Time{}
+	isStuck := b.Kind == plan.Policy || b.Kind == plan.Hypervisor && task.refusals() > 0 // and not only barred from paths that have failed
+	if task.stuckSince = cmp.Or(task.stuckSince, now); !isStuck || task.Parent.isHeldBack() {
+		task.stuckSince = time.Time{}
 	}
-	task.tooHotForAll = p.tooHotForAll[task.VM.Name]
+	task.stuckForAll = p.stuckForAll[task.VM.Name]
 	if blocked {
 		task.MarkBlocked(b.Reason, now)
 		if b.Kind == plan.Policy && task.Profiled {

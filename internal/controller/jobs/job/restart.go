@@ -3,7 +3,6 @@ package job
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -26,9 +25,9 @@ const (
 	standInTime = 500 * time.Millisecond
 
 	// A VM that was planned to move live is stuck once maxSetbacks of its moves have failed to converge,
-	// or once it has written too fast for every path for tooHotFor.
+	// or once no host has been fast enough and able to run it for stuckAfter.
 	maxSetbacks = 3
-	tooHotFor   = 10 * time.Second
+	stuckAfter  = 10 * time.Second
 )
 
 // Restart shuts a VM down, and boots it on another host. Call State.NoteRestart when that has ended. From the
@@ -55,8 +54,8 @@ type restartPlan struct {
 	wasRebooted   bool // this leader has had it shut down
 	forLimits     bool // this leader has planned it because no move would keep the VM's limits
 
-	tooHotSince  time.Time // zero unless the latest placement has found every path too slow for the VM
-	tooHotForAll bool      // and so would those be that are failing now
+	stuckSince  time.Time // zero unless the latest placement has found every host too slow for the VM, or unable to run it
+	stuckForAll bool      // and so would those be that are failing now
 }
 
 func (t *Task) restartIsAllowed() bool {
@@ -98,11 +97,14 @@ func (t *Task) planRestart(why string) {
 // returns those VMs' tasks. Call it only when a new profile could not remove the trial's blockers.
 func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 	for _, b := range t.Blockers {
-		if b.Transfer == nil || !slices.Contains([]plan.Kind{plan.Policy, plan.Hypervisor}, b.Kind) {
+		if b.Transfer == nil || !callsForRestart(b) {
 			continue
 		}
 		if task := a.draft.ByVM[b.Transfer.VM.Name]; task != nil && task.mayRestart() && canShutDown(t.view.VMs[task.VM.Name]) {
 			task.forLimits = b.Kind == plan.Policy && task.Pinned == "" && !t.view.VMs[task.VM.Name].MissedWrite
+			if host := t.ifAllAnswered[task.VM.Name]; host != "" && t.view.Fleet[host].Silent {
+				a.liveOptions[task] = liveOption{host, task.Profile(), task.Needs, task.Incompatible}
+			}
 			task.planRestart(cmp.Or(task.Pinned, b.Reason))
 			stuck = append(stuck, task)
 		}
@@ -149,7 +151,7 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	case task.Parent.Ahead:
 	case task.Setbacks >= maxSetbacks:
 		why, task.forLimits = cmp.Or(task.LastFailure, doesNotConverge), true
-	case task.staysTooHot(t.now):
+	case task.staysStuck(t.now):
 		why, task.forLimits = task.Reason, true
 	default:
 		why = task.whyNoHostIsLeft(t.view)
@@ -157,17 +159,6 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	if why != "" {
 		s.switchToRestart(task, why)
 	}
-}
-
-// staysTooHot reports whether the VM has waited long enough for a path that is fast enough. If one that is
-// failing would do, it waits for half the time that was left, since the restarts need the rest.
-func (t *Task) staysTooHot(now time.Time) bool {
-	if t.tooHotSince.IsZero() || !t.Blocked() {
-		return false
-	}
-	waited, left := now.Sub(t.tooHotSince), t.Parent.AnswerBy().Sub(now)
-	_, needs := t.graceWithin(left)
-	return waited > tooHotFor && (t.tooHotForAll || left < max(waited, 2*needs))
 }
 
 // isHeldBack reports whether an operator has paused the job, or lowered its cap since the order. That

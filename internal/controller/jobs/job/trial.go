@@ -40,6 +40,7 @@ type Trial struct {
 	unprofiled          []*Task // the extra tasks that the trial has added
 	restartsMoves       bool    // see trialPlan.restartUnsent
 	blockedBySilentHost bool
+	ifAllAnswered       map[string]string             // the destination that each VM would then have; see silentHostsWouldHelp
 	awaitsReports       bool                          // see checkProven
 	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
 
@@ -381,13 +382,22 @@ func (t *Trial) StillRefuses() bool {
 	return true
 }
 
-// silentHostsWouldHelp reports whether a blocker would be lifted if every host answered.
+// silentHostsWouldHelp reports whether a blocker would be lifted if every host answered, and notes where the VMs would go.
 func (t *Trial) silentHostsWouldHelp() bool {
 	if len(t.Blockers) == 0 {
 		return false
 	}
 	answering, differs := t.view.AssumeAnswering(func(string) bool { return true })
-	return differs && len(plan.Admit(answering, plan.Clone(t.clones), plan.Clone(t.wanted)).Blockers) < len(t.Blockers)
+	if !differs {
+		return false
+	}
+	moves := plan.Clone(t.wanted)
+	blockers := plan.Admit(answering, plan.Clone(t.clones), moves).Blockers
+	t.ifAllAnswered = map[string]string{}
+	for _, m := range moves {
+		t.ifAllAnswered[m.VM.Name] = m.To
+	}
+	return len(blockers) < len(t.Blockers)
 }
 
 // ReplanRunningJobs gives the running jobs the destinations and ranks that the trial
