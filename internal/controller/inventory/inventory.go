@@ -51,7 +51,7 @@ type Inventory struct {
 	arrived       map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts         map[string]*host
 	restarts      map[string]string                   // by VM: see ReserveForRestart
-	upBy          map[string]map[string]time.Time     // by host and VM: when its guest will count as up
+	boots         map[string]map[string]boot          // by host and VM
 	labels        map[string]fleet.Labels             // by host
 	spread        map[string]spreadCount              // by group
 	tenants       map[uint32]*tenant                  // by VNI
@@ -135,7 +135,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	}
 	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}
 	inv.restarts = map[string]string{}
-	inv.upBy = map[string]map[string]time.Time{}
+	inv.boots = map[string]map[string]boot{}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
 }

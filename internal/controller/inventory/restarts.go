@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -40,29 +41,46 @@ func (inv *Inventory) editRestarts(vm string, edit func()) {
 	}
 }
 
-// noteBoots takes in which guests a host's report has as booting. The caller holds inv.mu.
+// A boot is what a host has said of a guest that it has booted.
+type boot struct {
+	since  time.Time // zero once the host has said that the guest is up
+	upBy   time.Time
+	wasOwn bool // the VM's record has named that host
+}
+
+// noteBoots takes in which guests a host's report has as booting. Once such a guest has begun to move, no
+// host can tell when it is up, so it gets as long as any boot may take. The caller holds inv.mu.
 func (inv *Inventory) noteBoots(host string, report *Report, now time.Time) {
-	upBy := map[string]time.Time{}
-	for vm, at := range inv.upBy[host] { // any order
-		if left := min(at.Sub(now), servicesStartIn); left > 0 {
-			upBy[vm] = now.Add(left)
+	const longest = fleet.LongestBoot + servicesStartIn
+	boots := map[string]boot{}
+	for name, b := range inv.boots[host] { // any order
+		vm, held := inv.vms[name], report.CopyOf(name)
+		switch moves := held.GetMove() != "" || held == nil && vm.Move.ID != ""; {
+		case b.since.IsZero(), held.GetBooting():
+		case moves:
+			b.upBy = b.since.Add(longest)
+		default:
+			b.since, b.upBy = time.Time{}, now.Add(min(b.upBy.Sub(now), servicesStartIn))
+		}
+		if b.wasOwn = b.wasOwn || vm.Host == host || vm.Move.From == host; now.Before(b.upBy) {
+			boots[name] = b
 		}
 	}
 	for _, held := range report.Copies {
 		if held.Booting {
-			upBy[held.Vm] = now.Add(fleet.LongestBoot + servicesStartIn)
+			boots[held.Vm] = boot{cmp.Or(boots[held.Vm].since, now), now.Add(longest), inv.vms[held.Vm].Host == host}
 		}
 	}
-	if delete(inv.upBy, host); len(upBy) > 0 {
-		inv.upBy[host] = upBy
+	if delete(inv.boots, host); len(boots) > 0 {
+		inv.boots[host] = boots
 	}
 }
 
-// showBoots believes a host only about its own VMs.
+// showBoots believes a host only about VMs that are or were its own.
 func (inv *Inventory) showBoots(v *job.View, now time.Time) {
-	for host, upBy := range inv.upBy { // any order
-		for name, at := range upBy { // any order
-			if vm := inv.vms[name]; vm.Host == host && !vm.Stopped && now.Before(at) {
+	for host, boots := range inv.boots { // any order
+		for name, b := range boots { // any order
+			if vm := inv.vms[name]; (vm.Host == host || b.wasOwn && vm.Move.ID != "") && !vm.Stopped && now.Before(b.upBy) {
 				v.Booting[name] = vm.Group
 			}
 		}
