@@ -20,22 +20,31 @@ const (
 	pageLimit      = 10 * time.Second
 )
 
-// list reads all the records under some prefixes at one instant.
+// list reads all the records under some prefixes at one instant. It gives up once it has got no further for bulkCallTimeout.
 func (c *Client) list(ctx context.Context, prefixes ...string) (*ledgerv1.ReadResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, bulkCallTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(bulkCallTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
+	furthest := 0
+	progress := func(records int) {
+		if records > furthest {
+			furthest = records
+			stalled.Reset(bulkCallTimeout)
+		}
+	}
 	for member := int(c.preferred.Load()); ; member++ {
-		all, err := listAt(ctx, c.members[member%len(c.members)], prefixes)
+		all, err := listAt(ctx, c.members[member%len(c.members)], prefixes, progress)
 		if err == nil || final(err) {
 			return all, err
 		}
 		if !wait.For(ctx, wait.Jitter(lastRetry)) {
-			return nil, fmt.Errorf("%w: %w (%v)", ErrUnavailable, ctx.Err(), err)
+			return nil, fmt.Errorf("%w: %w (%v)", ErrUnavailable, context.Cause(ctx), err)
 		}
 	}
 }
 
-func listAt(ctx context.Context, member ledgerv1.LedgerClient, prefixes []string) (*ledgerv1.ReadResponse, error) {
+func listAt(ctx context.Context, member ledgerv1.LedgerClient, prefixes []string, progress func(records int)) (*ledgerv1.ReadResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	quiet := time.AfterFunc(firstPageLimit, cancel)
@@ -51,6 +60,7 @@ func listAt(ctx context.Context, member ledgerv1.LedgerClient, prefixes []string
 		page := stream.Msg()
 		all.Incarnation, all.Revision, all.Records = page.Incarnation, page.Revision, append(all.Records, page.Records...)
 		quiet.Reset(pageLimit)
+		progress(len(all.Records))
 	}
 	return all, stream.Err()
 }
