@@ -4,11 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
+
+// ownRecordInterval is how often a host compares its record with its settings. It is a guess.
+const ownRecordInterval = time.Minute
 
 // A registration is the host's own record in the ledger.
 type registration struct {
@@ -37,7 +41,7 @@ func (r *registration) refusedRack() string {
 func (r *registration) keep(ctx context.Context, store *ledger.Client, self fleet.Host, log *slog.Logger, registered func(incarnation string)) {
 	ctx = ledger.Routine(ctx)
 	for recorded := ""; ; {
-		next, err := store.NextIncarnation(ctx, recorded)
+		next, err := awaitNeedToRegister(ctx, store, self, recorded)
 		if err != nil {
 			return
 		}
@@ -62,5 +66,20 @@ func (r *registration) keep(ctx context.Context, store *ledger.Client, self flee
 			continue
 		}
 		wait.For(ctx, wait.Jitter(registrationRetry))
+	}
+}
+
+// awaitNeedToRegister returns the store's incarnation once that is a new one, or once the host's record
+// offers more than the host has. After a restore, a controller may put back what the host used to have.
+func awaitNeedToRegister(ctx context.Context, store *ledger.Client, self fleet.Host, recorded string) (string, error) {
+	for {
+		awhile, cancel := context.WithTimeout(ctx, wait.Jitter(ownRecordInterval))
+		next, err := store.NextIncarnation(awhile, recorded)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return next, err
+		}
+		if record, err := store.Host(ctx, self.Name); err == nil && recorded != "" && record.Addr == self.Addr && (record.Memory > self.Memory || record.Link > self.Link) {
+			return recorded, nil
+		}
 	}
 }

@@ -59,6 +59,12 @@ type Host struct {
 // HasAgent reports whether an agent runs on the host, and so whether VMs may.
 func (h Host) HasAgent() bool { return h.Name != "" && !h.ThirdParty && !h.Simulated }
 
+// NeedsCordonAfter reports whether a change from the old record would draw VMs to the host, or affect the plans for a rack.
+func (h Host) NeedsCordonAfter(old Host) bool {
+	return h.Memory > old.Memory || h.Link > old.Link || h.Rack != old.Rack || h.Uplink != old.Uplink ||
+		h.Pod != old.Pod || h.PodUplink != old.PodUplink
+}
+
 // A VM is the ledger's record of who may run one machine.
 type VM struct {
 	Spec

@@ -239,19 +239,20 @@ func (b *Backup) strikeOutReused(state *recovery.State) {
 	}
 }
 
-// putBackRacks corrects the hosts whose records name an old rack after a restore. The store would
-// not let the hosts change their own racks. It acts only if this controller has a later list of
-// hosts than the state has, and does nothing after a wipe.
-func (b *Backup) putBackRacks(ctx context.Context, state recovery.State) error {
+// putBackHosts corrects the hosts to which a restore has given an old place, less memory or a slower
+// link. The store would not let the hosts do that themselves. It acts only if this controller has a
+// later list of hosts than the state has, and does nothing after a wipe.
+func (b *Backup) putBackHosts(ctx context.Context, state recovery.State) error {
 	if state.CountFound == 0 || !b.memory.Edition.Supersedes(state.Edition) {
 		return nil
 	}
 	for _, known := range b.memory.Hosts {
-		if h, recorded := b.fleet.Host(known.Name); !recorded || h.Forgotten || h.Rack == known.Rack {
+		if h, recorded := b.fleet.Host(known.Name); !recorded || h.Forgotten || !known.NeedsCordonAfter(h.Host) {
 			continue
 		}
 		err := b.ledger.UpdateHosts(ctx, []string{known.Name}, func(h *fleet.Host) {
 			h.Rack, h.Uplink, h.Pod, h.PodUplink = known.Rack, known.Uplink, known.Pod, known.PodUplink
+			h.Memory, h.Link = max(h.Memory, known.Memory), max(h.Link, known.Link)
 		})
 		if err = cmp.Or(err, b.fleet.Sync(ctx)); err != nil {
 			return err
@@ -293,7 +294,7 @@ func (b *Backup) catchUp(ctx context.Context, state *recovery.State, incarnation
 		if err := b.ledger.RaiseVersion(ctx, b.memory.Version); err != nil {
 			return err
 		}
-		if err := b.putBackRacks(ctx, *state); err != nil {
+		if err := b.putBackHosts(ctx, *state); err != nil {
 			return err
 		}
 		if err := b.putBackNetworks(ctx, *state); err != nil {

@@ -207,8 +207,6 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	if host.old != nil {
 		old = *host.old
 	}
-	reshaped := next.Memory > old.Memory || next.Link > old.Link || next.Rack != old.Rack || next.Uplink != old.Uplink ||
-		next.Pod != old.Pod || next.PodUplink != old.PodUplink
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
@@ -230,7 +228,7 @@ func checkHost(name string, host versions[fleet.Host]) error {
 		return errors.New("the name of a rack or a pod cannot hold control characters")
 	case host.old != nil && next.Addr != old.Addr:
 		return fmt.Errorf("%s has the address %s, and only an operator can give it another; if this machine is meant to be that host, run `ferry host readdress %[1]s --addr %[3]s`", name, old.Addr, next.Addr)
-	case host.old != nil && reshaped && !old.Cordoned:
+	case host.old != nil && next.NeedsCordonAfter(old) && !old.Cordoned:
 		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack, pod or uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
 	}
 	return nil
