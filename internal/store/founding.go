@@ -81,6 +81,11 @@ func (m *member) hear(others []roster.Report) {
 		if known := sorted(slices.Concat(m.self.KnownMembers, r.Members)); r.Serving() && !slices.Equal(known, m.self.KnownMembers) {
 			m.noteMembers(known)
 		}
+		if r.HasTakenOverFrom(m.self) { // a start with the same list names those again
+			m.saveMembers(slices.DeleteFunc(slices.Clone(m.self.KnownMembers), func(a netip.Addr) bool {
+				return slices.Contains(m.members, a) && !slices.Contains(r.Members, a)
+			}))
+		}
 	}
 	if epoch > m.self.LastEpoch {
 		if err := m.disk.WriteMemo(replica.Memo{LastEpoch: epoch}); err != nil {

@@ -335,7 +335,11 @@ func (m *member) keep() error {
 // noteMembers sets the report's KnownMembers, for later processes too. A member that cannot
 // write them goes on, since its disk names the former members as well.
 func (m *member) noteMembers(known []netip.Addr) {
-	defer m.update(func() { m.self.KnownMembers = known })
+	m.saveMembers(known)
+	m.update(func() { m.self.KnownMembers = known })
+}
+
+func (m *member) saveMembers(known []netip.Addr) {
 	if slices.Equal(known, m.Identity.RecallMembers(m.Certs)) {
 		return
 	}

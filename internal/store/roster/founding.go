@@ -62,6 +62,13 @@ func formerMembers(members []netip.Addr, reports []Report) []netip.Addr {
 	return filter(slices.Compact(named), func(a netip.Addr) bool { return !slices.Contains(members, a) })
 }
 
+// HasTakenOverFrom reports whether r serves in a later cluster without the former member, and that cluster has
+// every confirmed write of the one that the former member is still configured for.
+func (r Report) HasTakenOverFrom(former Report) bool {
+	hasItsWrites := r.Cluster.WholeSince > 0 && r.Cluster.WholeSince <= former.Disk.Epoch && former.Disk.Epoch < r.Cluster.Epoch
+	return r.Serving() && hasItsWrites && !slices.Contains(r.Members, former.Addr) && slices.Equal(former.Members, former.DiskMembers)
+}
+
 func byDisk(a, b Report) int { return cmp.Or(a.Disk.Compare(b.Disk), b.Addr.Compare(a.Addr)) }
 
 // ToPoll lists those whose reports self needs, given the last that it had.
