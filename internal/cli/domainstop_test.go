@@ -18,6 +18,9 @@ func (a listAgent) ShowDefinition(ctx context.Context, req *connect.Request[agen
 		return nil, ctx.Err()
 	}
 	a.rig.describing.Delete(req.Msg.Vm)
+	if domain, isSet := a.rig.definitions.Load(req.Msg.Vm); isSet {
+		return connect.NewResponse(&agentv1.ShowDefinitionResponse{Definition: &agentv1.Definition{Domain: domain.(*agentv1.Domain)}}), nil
+	}
 	return a.AgentServiceClient.ShowDefinition(ctx, req)
 }
 

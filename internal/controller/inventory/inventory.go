@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -51,6 +52,7 @@ type Inventory struct {
 	arrived       map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts         map[string]*host
 	restarts      map[string]string                   // by VM: see ReserveForRestart
+	growths       map[string]lifecycle.Growth         // by VM: see ReserveGrowth
 	boots         map[string]map[string]boot          // by host and VM
 	labels        map[string]fleet.Labels             // by host
 	spread        map[string]spreadCount              // by group
@@ -135,7 +137,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	}
 	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}
 	inv.restarts = map[string]string{}
-	inv.boots = map[string]map[string]boot{}
+	inv.boots, inv.growths = map[string]map[string]boot{}, map[string]lifecycle.Growth{}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -28,13 +29,22 @@ func (inv *Inventory) EndRestart(vm string) {
 	inv.editRestarts(vm, func() { delete(inv.restarts, vm) })
 }
 
+// ReserveGrowth keeps room for a VM that is going to boot larger than its record says. The zero Growth undoes that.
+func (inv *Inventory) ReserveGrowth(vm string, growth lifecycle.Growth) {
+	inv.editRestarts(vm, func() {
+		if delete(inv.growths, vm); growth.Host != "" {
+			inv.growths[vm] = growth
+		}
+	})
+}
+
 func (inv *Inventory) editRestarts(vm string, edit func()) {
 	defer inv.notify()
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
-	before := inv.restarts[vm]
+	before := []string{inv.restarts[vm], inv.growths[vm].Host}
 	edit()
-	for _, host := range []string{before, inv.restarts[vm], inv.vms[vm].Host} {
+	for _, host := range append(before, inv.restarts[vm], inv.growths[vm].Host, inv.vms[vm].Host) {
 		if host != "" {
 			inv.feed.noteVM(fleet.VM{Spec: fleet.Spec{Name: vm}, Host: host})
 		}
@@ -105,6 +115,15 @@ func (inv *Inventory) showRestarts(v *job.View) {
 	for name := range inv.rebooting { // any order
 		if _, restarting := inv.restarts[name]; !restarting {
 			reserve(inv.vms[name], inv.vms[name].Host)
+		}
+	}
+	for name, grown := range inv.growths { // any order
+		vm := inv.vms[name]
+		if grown.Host != cmp.Or(inv.restarts[name], vm.Host) {
+			reserve(vm, grown.Host)
+		}
+		if h := v.Fleet[grown.Host]; h != nil {
+			h.Used, h.UsedVCPUs = h.Used+max(grown.Memory-vm.Memory, 0), h.UsedVCPUs+max(grown.CPUs-vm.Guest.CPUs, 0)
 		}
 	}
 }

@@ -40,6 +40,9 @@ type Goal struct {
 	From     string `json:"from,omitzero"`  // the host that is being drained
 	Avoid    string `json:"avoid,omitzero"` // if At fails, any host will do but these, which have spaces between them
 
+	// Growth is stored before an enlarged domain is shut down.
+	Growth Growth `json:"growth,omitzero"`
+
 	// Fenced means that the hosts which are declared down are powered off. Discards means that a
 	// copy in doubt may be destroyed. Neither is stored, because the operator has confirmed them
 	// only for the moment of the command.
@@ -54,6 +57,13 @@ type Goal struct {
 	// Ended means that the old copy has been shut down. It is stored before the next boot, so any
 	// copy that runs afterwards is a new copy.
 	Ended bool `json:"stopped,omitzero"`
+}
+
+// A Growth is the room that a host keeps for a VM which is going to boot larger than it was.
+type Growth struct {
+	Host   string      `json:"host"`
+	Memory fleet.Bytes `json:"memory"` // of the whole VM
+	CPUs   int         `json:"cpus"`
 }
 
 // For binds the goal to a VM as it is now.

@@ -17,6 +17,8 @@ type Boot struct {
 	Only   []string // if there are any, the only hosts that it may go to
 	Avoid  []string // hosts that it may not go to
 
+	ClingsToHome bool // even if that is on probation
+
 	ReservedOn string     // a host that keeps room for it already
 	Reserved   fleet.Spec // as much as this takes
 }
@@ -42,8 +44,9 @@ func (s Site) Place(b Boot) (string, *Blocker) {
 func (s Site) compare(b *Boot, x, y *node) int {
 	return cmp.Or(
 		trueFirst(x.seemsToRun(&b.VM), y.seemsToRun(&b.VM)),
-		trueFirst(x.Name == b.Home, y.Name == b.Home),
+		trueFirst(b.ClingsToHome && x.Name == b.Home, b.ClingsToHome && y.Name == b.Home),
 		cmp.Compare(x.Health, y.Health),
+		trueFirst(x.Name == b.Home, y.Name == b.Home),
 		trueFirst(!x.isLastResort(), !y.isLastResort()),
 		trueFirst(!s.p.spoilsHole(b.VM.Memory, x), !s.p.spoilsHole(b.VM.Memory, y)),
 		cmp.Compare(y.roomForMore(&b.VM), x.roomForMore(&b.VM)),

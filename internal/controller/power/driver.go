@@ -77,6 +77,7 @@ func (d *Driver) reach(ctx context.Context, p *pursuit) (inventory.VM, error) {
 		p.giveUpAt = time.Now().Add(persistFor)
 	}
 	err := d.pursue(ctx, p)
+	d.setGrowth(p, lifecycle.Growth{})
 	if earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
 		err = earlier // which says why an interrupted create was withdrawn
 	}
@@ -179,11 +180,13 @@ func (d *Driver) Resume(background *sync.WaitGroup) error {
 		d.goals.add(p)
 		d.goals.store(p)
 		rebooted := d.Fleet.Rebooting(goal.VM)
+		d.Fleet.ReserveGrowth(goal.VM, goal.Growth)
 		if p.told = goal.Job != ""; p.told { // its window may have closed, so only its job may press the power button again
 			d.Fleet.ReserveForRestart(goal.VM, goal.Reserved)
 		}
 		background.Go(func() {
 			err := d.pursue(d.Ctx, p)
+			d.setGrowth(p, lifecycle.Growth{})
 			if rebooted(); goal.Job != "" {
 				err = d.reportRestart(p, err)
 				d.Fleet.EndRestart(goal.VM)

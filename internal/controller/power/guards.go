@@ -62,6 +62,14 @@ func bootOf(vm fleet.VM, goal lifecycle.Goal) plan.Boot {
 	if vm.Host != goal.Reserved || vm.Stopped {
 		boot.ReservedOn, boot.Reserved = goal.Reserved, vm.Spec
 	}
+	if grown := goal.Growth; grown.Host != "" {
+		boot.ReservedOn, boot.Reserved = grown.Host, vm.Spec
+		boot.Reserved.Memory, boot.Reserved.Guest.CPUs = grown.Memory, grown.CPUs
+		boot.AtHome = boot.AtHome && vm.Host != grown.Host
+	}
+	// A reboot was checked for its own host, a domain belongs with its definition, and a disk that is not
+	// identified may be another file elsewhere.
+	boot.ClingsToHome = goal.Ends || !vm.Hypervisor.Abilities().Boots || goal.NewDisk || vm.Guest.Disk != "" && vm.Guest.DiskID == ""
 	return boot
 }
 
@@ -173,7 +181,7 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(d.checkRoomToGrow(ctx, p, spec, stays), d.checkRestartable(ctx, vm.VM)); err != nil {
+		if err := cmp.Or(d.reserveRoomToGrow(ctx, p, spec, stays), d.checkRestartable(ctx, vm.VM)); err != nil {
 			return err
 		}
 	} else if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
@@ -209,22 +217,35 @@ func (d *Driver) checkRestartable(ctx context.Context, vm fleet.VM) error {
 	return nil
 }
 
-// checkRoomToGrow fails if an edit has enlarged a running domain, and it would not fit where it is to boot.
-func (d *Driver) checkRoomToGrow(ctx context.Context, p *pursuit, next fleet.Spec, stays bool) error {
-	vm := p.vm.VM
-	if next.Memory <= vm.Memory && next.Guest.CPUs <= vm.Guest.CPUs {
+// reserveRoomToGrow fails if an edit has enlarged a running domain, and it would not fit where it is to boot.
+func (d *Driver) reserveRoomToGrow(ctx context.Context, p *pursuit, next fleet.Spec, stays bool) error {
+	vm, had := p.vm.VM, p.goal.Growth
+	needs := lifecycle.Growth{Host: had.Host, Memory: max(next.Memory, vm.Memory), CPUs: max(next.Guest.CPUs, vm.Guest.CPUs)}
+	if needs == had && stays == (had.Host == vm.Host) {
+		return nil
+	}
+	if d.setGrowth(p, lifecycle.Growth{}); next.Memory <= vm.Memory && next.Guest.CPUs <= vm.Guest.CPUs {
 		return nil
 	}
 	boot := bootOf(vm, p.goal)
 	if boot.VM = next; stays { // its host keeps only as much room as it has had
 		boot = plan.Boot{VM: next, Within: vm.Host, ReservedOn: vm.Host, Reserved: vm.Spec}
 	}
-	return d.Place(ctx, func(find leader.HostFinder) error {
-		if _, err := find(boot); err != nil {
+	return d.Place(ctx, func(find leader.HostFinder) (err error) {
+		if needs.Host, err = find(boot); err != nil {
 			return fmt.Errorf("its definition has been enlarged, and %s", outcome.MessageOf(err))
 		}
+		d.setGrowth(p, needs)
 		return nil
 	})
+}
+
+// setGrowth keeps the inventory's reservation the same as the goal's, for which bootOf gives credit.
+func (d *Driver) setGrowth(p *pursuit, growth lifecycle.Growth) {
+	if growth != p.goal.Growth {
+		p.goal.Growth = growth
+		d.Fleet.ReserveGrowth(p.goal.VM, growth)
+	}
 }
 
 // checkDisksCouldFollow fails if either host would refuse the copy of a running domain's local disks once it is shut off.

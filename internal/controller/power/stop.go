@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/repair"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -75,6 +76,11 @@ func (d *Driver) saveBeforeStop(ctx context.Context, vm fleet.VM) error {
 
 // shutDown has the VM's host end its copy.
 func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
+	defer func() {
+		if !p.begun { // the next try has a new goal
+			d.setGrowth(p, lifecycle.Growth{})
+		}
+	}()
 	vm := p.vm
 	if host, _ := d.Fleet.Host(vm.Host); host.Report.CopyOf(vm.Name) == nil {
 		if err := d.proof.CheckRunsNowhereElse(ctx, vm.VM, false); err != nil {

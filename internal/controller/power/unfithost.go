@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -35,7 +34,7 @@ func (d *Driver) findFitHosts(ctx context.Context, p *pursuit) []string {
 // askHosts asks some other hosts whether they could boot the VM. It returns the hosts that could,
 // and the reason of one host that could not.
 func (d *Driver) askHosts(ctx context.Context, p *pursuit) (fit []string, why string) {
-	hosts := d.hostsToAsk(p.vm.VM, p.goal)
+	hosts := d.hostsToAsk(p)
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -54,13 +53,18 @@ func (d *Driver) askHosts(ctx context.Context, p *pursuit) (fit []string, why st
 	return fit, why
 }
 
-// hostsToAsk draws some other hosts of a place that have room for the VM.
-func (d *Driver) hostsToAsk(vm fleet.VM, goal lifecycle.Goal) (hosts []string) {
+// hostsToAsk draws some other hosts of a place that have room for the VM. The host that had the VM
+// before this try is never left out, since it may be the only one that can boot it.
+func (d *Driver) hostsToAsk(p *pursuit) (hosts []string) {
+	vm, goal := p.vm.VM, p.goal
 	_ = d.Jobs.WithRoom(func(room plan.Fleet) error { // if this fails, no host is asked
 		hosts = slices.DeleteFunc(room.Site().Hosts(bootOf(vm, goal)), func(host string) bool { return host == vm.Host })
 		return nil
 	})
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	if i := slices.Index(hosts, p.before.Host); i > 0 {
+		hosts[0], hosts[i] = hosts[i], hosts[0]
+	}
 	return hosts[:min(len(hosts), maxHostsAskedToBoot)]
 }
 
@@ -69,7 +73,7 @@ func (d *Driver) hostsToAsk(vm fleet.VM, goal lifecycle.Goal) (hosts []string) {
 func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
 	defer cancel()
-	vm, asked := p.vm.VM, d.hostsToAsk(p.vm.VM, p.goal)
+	vm, asked := p.vm.VM, d.hostsToAsk(p)
 	sharers := d.Disks.Sharers(ctx, vm, asked)
 	owner, registered := d.Fleet.Host(vm.Host)
 	if mustLeave := owner.Down || !registered || owner.Report.Answered() && !plan.In(owner.Host, p.goal.At); mustLeave && len(sharers) == 0 && len(asked) > 0 {
