@@ -979,7 +979,9 @@ type Intervention struct {
 	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// "paused", "resumed", "cancelled", "capped at 5Gbit"
-	What          string `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	What string `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	// Of the store, if Ferry has paused a schedule only until the store proves that it has lost nothing.
+	Incarnation   string `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1033,13 @@ func (x *Intervention) GetUser() string {
 func (x *Intervention) GetWhat() string {
 	if x != nil {
 		return x.What
+	}
+	return ""
+}
+
+func (x *Intervention) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
 	}
 	return ""
 }
@@ -1491,7 +1500,8 @@ type Task struct {
 	Domain *Libvirt `protobuf:"bytes,30,opt,name=domain,proto3" json:"domain,omitempty"`
 	// Set once the job has moved the VM. The source then compares the VM's whole memory with what it sent:
 	// `verified` (they are identical), `damaged` (the VM lacks a write) or `pending` (the source has not
-	// reported; a later report replaces this). A domain is `unverified` if QEMU has copied it.
+	// reported; a later report replaces this). It is `unknown` if the source has lost both its copy and the result.
+	// A domain is `unverified` if QEMU has copied it.
 	MemoryCheck string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	// While copying: the move is sending or verifying local disks, and has yet to begin with the memory.
 	AtDisks bool `protobuf:"varint,60,opt,name=at_disks,json=atDisks,proto3" json:"at_disks,omitempty"`
@@ -2328,11 +2338,12 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\rrefreshed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\frefreshedFor\x12\x10\n" +
 	"\x03vms\x18\x04 \x01(\x05R\x03vms\x12\x12\n" +
 	"\x04sent\x18\x05 \x01(\x03R\x04sent\x126\n" +
-	"\rnot_identical\x18\x06 \x03(\v2\x11.ferry.v1.AttemptR\fnotIdentical\"b\n" +
+	"\rnot_identical\x18\x06 \x03(\v2\x11.ferry.v1.AttemptR\fnotIdentical\"\x84\x01\n" +
 	"\fIntervention\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
-	"\x04what\x18\x03 \x01(\tR\x04what\"M\n" +
+	"\x04what\x18\x03 \x01(\tR\x04what\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\tR\vincarnation\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
 	"\acarried\x18\x02 \x01(\x03R\acarried\"\xe7\x04\n" +

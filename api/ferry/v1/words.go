@@ -197,6 +197,7 @@ const (
 	MemoryVerified   = trace.Verified
 	MemoryPending    = trace.Pending
 	MemoryDamaged    = trace.Damaged
+	MemoryUnknown    = "unknown"
 	MemoryUnverified = "unverified"
 )
 
@@ -207,7 +208,7 @@ func (m *Task) Damaged() bool {
 
 // Unheard reports whether the VM moved, and its source has not reported the whole-memory check.
 func (m *Task) Unheard() bool {
-	return m.GetMemoryCheck() == MemoryPending || m.olderCheck() == MemoryPending
+	return m.GetMemoryCheck() == MemoryPending || m.GetMemoryCheck() == MemoryUnknown || m.olderCheck() == MemoryPending
 }
 
 // olderCheck stands in for MemoryCheck in the answer of a controller that does not set that field.

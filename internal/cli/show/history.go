@@ -194,6 +194,8 @@ func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
 	switch cmp.Or(a.MemoryCheck, a.CheckByDigests()) {
 	case ferryv1.MemoryPending:
 		fmt.Fprintln(w, "  the source has not reported the check of its memory that follows the handover")
+	case ferryv1.MemoryUnknown:
+		fmt.Fprintln(w, "  the source lost its copy before it had reported the check of its memory that follows the handover, so no result will come")
 	case ferryv1.MemoryVerified:
 		fmt.Fprintln(w, "  the source's memory was checked again after the handover, and was identical to what was sent")
 	case ferryv1.MemoryDamaged:

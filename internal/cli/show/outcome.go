@@ -33,7 +33,9 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 			if m.Damaged() {
 				fmt.Fprintf(w, "  %s FAILED its memory check: it runs on %s without a write that it made on %s; ask its tenant to restart it\n", m.Vm, m.To, m.From)
 			}
-			if m.Unheard() {
+			if m.MemoryCheck == ferryv1.MemoryUnknown {
+				fmt.Fprintf(w, "  the memory check of %s has no result, because %s lost its copy before it had reported one\n", m.Vm, m.LastAttempt().GetFrom())
+			} else if m.Unheard() {
 				fmt.Fprintf(w, "  the memory check of %s is pending, because %s has not reported it; ferry explain %[1]s shows a later result\n", m.Vm, cmp.Or(m.LastAttempt().GetFrom(), m.From))
 			}
 		}

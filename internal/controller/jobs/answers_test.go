@@ -246,3 +246,37 @@ func TestNoVMIsMovedWhileAnotherOfItsSpreadGroupIsInDoubt(t *testing.T) {
 		})
 	}
 }
+
+// K24.
+func TestAMoveThatNeverBeganIsCorrectedOnceItsSourceIsBack(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.with(func() { s.dead["r0h0"] = true })
+		time.Sleep(10 * time.Second)
+		s.run(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"}, ferryv1.Unknown)
+		for _, dead := range []bool{true, false} {
+			s.depose()
+			s.elect()
+			s.expect("j", ferryv1.Unknown)
+			s.with(func() { s.dead["r0h0"] = dead })
+			time.Sleep(time.Minute)
+		}
+		s.expect("j", ferryv1.Aborted)
+	})
+}
+
+// Bug 153.
+func TestACheckIsNoLongerPendingOnceItsSourceIsBackWithoutTheCopy(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.commitUnheard()
+		s.with(func() { clear(s.moves) })
+		time.Sleep(5 * time.Minute)
+		s.expectMemory(ferryv1.MemoryPending)
+		s.with(func() { s.dead["r0h0"] = false })
+		time.Sleep(5 * time.Minute)
+		s.expectMemory(ferryv1.MemoryUnknown)
+		s.elect()
+		if s.expectMemory(ferryv1.MemoryUnknown); !s.expect("j", ferryv1.Committed).Moves[0].Unheard() {
+			t.Error("a check without a result passes for a good one")
+		}
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -126,9 +125,6 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 	)
 	r.update(func(s *job.State, now time.Time) {
 		if j.Outcome == "" && r.known[j.ID()] == j {
-			if req.GetPaused() { // which changes nothing in a job that is paused already
-				r.doubted = slices.DeleteFunc(r.doubted, func(other *job.Job) bool { return other == j.Job })
-			}
 			for _, change := range j.Steer(req, user, now) {
 				slog.Info("a job has been steered", "job", j.ID(), "user", user, "change", change)
 			}

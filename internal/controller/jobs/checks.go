@@ -14,8 +14,9 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// collectChecks looks for the results of the memory checks that are pending. A job does not wait
-// for a source that is silent, so its history is brought up to date here.
+// collectChecks looks for the results of the memory checks that are pending, and for the fate of
+// VMs that could not be moved. A job does not wait for a source that is silent, so its
+// history is brought up to date here.
 func (r *Runner) collectChecks() {
 	damaged := r.fleet.Damaged()
 	r.events.NoteDamaged(damaged)
@@ -32,6 +33,10 @@ func (r *Runner) collectChecks() {
 			for _, task := range j.Tasks {
 				if pending := task.PendingCheck(); pending != nil {
 					r.startOnce("check "+pending.Id, func() { r.awaitCheck(task, pending) })
+				}
+				if task.AwaitsItsSource() {
+					vm, _ := r.fleet.Describe(task.VM.Name)
+					s.ReviseUnknown(task, vm)
 				}
 				if lineage := task.DamagedLineage(); lineage != 0 {
 					r.markDamaged(task.VM.Name, lineage)
@@ -64,14 +69,24 @@ func (r *Runner) awaitCheck(task *job.Task, pending *ferryv1.Attempt) {
 	move := movestream.Order{Move: pending.Id, From: pending.From}
 	r.read(func() { move.VM = task.VM.Name })
 	for rest, wanted := time.Duration(0), true; wanted && wait.For(r.term, rest); rest = min(rest+tick, longestRestForCheck) {
-		report, _ := r.sources.Follow(r.term, move, func(*agentv1.Progress) {})
+		hadNoCopy := r.hasNoCopyLeftBy(move) // first, since a restarted agent may yet check one
+		report, err := r.sources.Follow(r.term, move, func(*agentv1.Progress) {})
 		r.with(func(s *job.State, _ time.Time) {
 			e := r.known[task.Parent.ID()]
 			kept := e != nil && e.Job == task.Parent
 			if kept && report != nil {
 				s.RecordCheck(task, pending.Id, *report)
+			} else if kept && hadNoCopy && connect.CodeOf(err) == connect.CodeNotFound {
+				s.RecordLostCheck(task, pending.Id)
 			}
 			wanted = kept && task.PendingCheck() == pending
 		})
 	}
+}
+
+// hasNoCopyLeftBy reports whether a move's source answers, and lacks the copy that the move has left behind.
+func (r *Runner) hasNoCopyLeftBy(move movestream.Order) bool {
+	source, _ := r.fleet.Host(move.From)
+	held := source.Report.CopyOf(move.VM)
+	return source.Report.Answered() && (held == nil || fleet.Gate(held.Gate) == fleet.Running && held.Move != move.Move)
 }

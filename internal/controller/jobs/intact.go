@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
@@ -20,11 +21,14 @@ func (r *Runner) HasFutureWindow() (has bool) {
 	return has
 }
 
-// resumeOnceIntact ends only the pauses that this term has begun, since IsIntact speaks only of the
-// store's last beginning.
+// resumeOnceIntact ends only the pauses that the store's last beginning has caused, since IsIntact speaks
+// only of that.
 func (r *Runner) resumeOnceIntact() {
-	var none bool
-	if r.read(func() { none = len(r.doubted) == 0 }); none {
+	var doubted []*job.Job
+	r.with(func(s *job.State, _ time.Time) {
+		doubted = slices.DeleteFunc(s.Live(), func(j *job.Job) bool { return j.DoubtedIncarnation() != r.incarnation })
+	})
+	if len(doubted) == 0 {
 		return
 	}
 	for !r.fleet.IsIntact() {
@@ -33,8 +37,8 @@ func (r *Runner) resumeOnceIntact() {
 		}
 	}
 	r.update(func(s *job.State, now time.Time) {
-		for _, j := range r.doubted {
-			if r.fleet.Incarnation() == r.incarnation && j.AwaitOperatorNoMore(now) {
+		for _, j := range doubted {
+			if r.fleet.Incarnation() == r.incarnation && j.AwaitOperatorNoMore(r.incarnation, now) {
 				r.records.save(j, nil, now)
 				s.PlaceAgain()
 			}

@@ -85,7 +85,6 @@ type Runner struct {
 	health    *health.Tracker // which the state uses
 	known     catalog
 	followers map[*attempt.Attempt]*follower
-	doubted   []*job.Job // the schedules that this leader has paused because the store has restarted
 }
 
 // A Reassigner gives a stopped VM to another host, and fails if its record has changed. Given no
@@ -142,10 +141,11 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		}
 		// A restart of the store loses its last moments at most, so only a schedule waits after one.
 		if fromBackup || record.Scheduled() && record.Incarnation != hosts.Incarnation() {
-			if !fromBackup && !j.Paused {
-				r.doubted = append(r.doubted, j)
+			restartedAs := r.incarnation
+			if fromBackup {
+				restartedAs = ""
 			}
-			j.AwaitOperator(time.Now())
+			j.AwaitOperator(restartedAs, time.Now())
 			r.records.save(j, nil, time.Now())
 		}
 		r.state.Resume(j, time.Now())

@@ -70,9 +70,16 @@ func (s *State) RecordDamage(t *Task, move string) {
 	s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: ferryv1.MemoryDamaged})
 }
 
+// RecordLostCheck ends a pending check whose source has neither the copy nor a result.
+func (s *State) RecordLostCheck(t *Task, move string) {
+	if t.PendingCheck() != nil {
+		s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: ferryv1.MemoryUnknown})
+	}
+}
+
 func (s *State) endCheck(t *Task, move string, result *ferryv1.Attempt) {
-	pending := t.PendingCheck()
-	if pending == nil || pending.Id != move {
+	pending := t.lastAttempt()
+	if lacksResult := t.PendingCheck() != nil || pending.GetMemoryCheck() == ferryv1.MemoryUnknown; !lacksResult || pending.Id != move {
 		return
 	}
 	checked := proto.CloneOf(pending) // readers share the old attempt and its slice

@@ -297,6 +297,11 @@ func (s *State) revise(t *Task, report trace.Report) {
 	default:
 		s.out.finish(t, TaskAborted, report.Reason)
 	}
+	s.reviseOutcome(j)
+}
+
+// reviseOutcome corrects a job that had ended before one of its tasks was corrected.
+func (s *State) reviseOutcome(j *Job) {
 	if j.Outcome == "" {
 		return
 	}

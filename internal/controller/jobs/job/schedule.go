@@ -119,18 +119,26 @@ func (j *Job) whyPaused() string {
 const pausedByRestore = "paused after a restore of the store"
 
 // AwaitOperator holds back a job whose record may be old, since whatever an operator did to
-// the job after that is lost.
-func (j *Job) AwaitOperator(now time.Time) {
+// the job after that is lost. Unless restartedAs is empty, the store has only restarted, and has that incarnation.
+func (j *Job) AwaitOperator(restartedAs string, now time.Time) {
 	if !j.Paused && j.Preparation.Ending == "" && j.Cancellation() == nil {
 		j.Paused = true
 		j.noteIntervention("Ferry", pausedByRestore, now)
+		j.Interventions[len(j.Interventions)-1].Incarnation = restartedAs
 	}
 }
 
-// AwaitOperatorNoMore undoes AwaitOperator, and reports whether it has. It leaves a job that an operator has steered since.
-func (j *Job) AwaitOperatorNoMore(now time.Time) bool {
-	n := len(j.Interventions)
-	if j.Outcome != "" || n == 0 || j.Interventions[n-1].What != pausedByRestore {
+// DoubtedIncarnation is the one that must prove intact for the job to go on. It is empty once an operator has steered the job.
+func (j *Job) DoubtedIncarnation() string {
+	if n := len(j.Interventions); n > 0 && j.Outcome == "" {
+		return j.Interventions[n-1].Incarnation
+	}
+	return ""
+}
+
+// AwaitOperatorNoMore undoes AwaitOperator for an incarnation that has lost nothing, and reports whether it has.
+func (j *Job) AwaitOperatorNoMore(intact string, now time.Time) bool {
+	if intact == "" || j.DoubtedIncarnation() != intact {
 		return false
 	}
 	j.Paused = false

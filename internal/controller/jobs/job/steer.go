@@ -23,7 +23,7 @@ func (j *Job) Steer(request *ferryv1.SteerJobRequest, user string, now time.Time
 			changes = append(changes, "uncapped")
 		}
 	}
-	if request.Paused != nil && *request.Paused != j.Paused {
+	if request.Paused != nil && (*request.Paused != j.Paused || j.DoubtedIncarnation() != "") { // Ferry would end its own pause
 		j.Paused = *request.Paused
 		if j.Paused {
 			changes = append(changes, "paused")

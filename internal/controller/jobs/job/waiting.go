@@ -196,11 +196,6 @@ func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) 
 	s.out.finish(task, state, reason)
 }
 
-// mayHaveDiedOn is why a task is unknown, where "aborted" would say that its VM runs.
-func mayHaveDiedOn(source string) string {
-	return "the VM has not moved, but " + source + " does not answer, so it is not known whether the VM still runs there"
-}
-
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.
 func (s *State) failIfTooLate(task *Task, now time.Time) {
 	needs := task.Cost().Time
