@@ -7,13 +7,15 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/cgroup"
 )
 
 // The memory that a host offers is an operator's word. The host may have less, or other programs may
 // have taken some, and a copy that is filled all the same would have the kernel kill something. So a
 // staged copy also needs what its VM really uses to be free, besides what other staged copies are still to take.
 
-// availableMemory is what the kernel could give out without swapping. It is endless if the kernel does not say.
+// availableMemory is what the kernel could give to copies without swapping, within their cgroup's limit.
+// It is endless if the kernel does not say.
 func availableMemory() fleet.Bytes {
 	const endless = 1 << 62
 	proc, err := procfs.NewDefaultFS()
@@ -24,7 +26,7 @@ func availableMemory() fleet.Bytes {
 	if err != nil || info.MemAvailableBytes == nil {
 		return endless
 	}
-	return fleet.Bytes(*info.MemAvailableBytes)
+	return min(fleet.Bytes(*info.MemAvailableBytes), fleet.Bytes(cgroup.DetachedRoom()))
 }
 
 // expect notes that the copy for which room is reserved will grow from holds to inUse. It fails if the
