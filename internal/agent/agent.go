@@ -194,6 +194,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
 		run: thisRun, boot: boot, disks: mover.disks, writers: mover.writers, identity: node.Identity, pathRate: platform.PathRate,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
+		starts:       newStarts(filepath.Join(node.Data, "term")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}
 	go mover.disks.Tend(ctx, answers.useOfSpare)

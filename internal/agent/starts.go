@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 )
@@ -26,6 +29,33 @@ type starts struct {
 	// Of the latest term: the last request to start or stop each VM, and one that stands for all those that have been dropped.
 	lastRequests map[string]int64
 	lastDropped  int64
+
+	termFile string // keeps the latest term for the next agent; empty for none
+	saving   sync.Mutex
+}
+
+// newStarts recalls the latest term that an earlier agent has heard of. Without the file, the next poll says it.
+func newStarts(termFile string) starts {
+	latest := new(agentv1.Term)
+	if saved, err := os.ReadFile(termFile); err != nil || proto.Unmarshal(saved, latest) != nil {
+		latest = nil
+	}
+	return starts{termFile: termFile, latest: latest}
+}
+
+// saveTerm runs by itself, so that a slow disk holds up no poll.
+func (s *starts) saveTerm() {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.mu.Lock()
+	saved, err := proto.Marshal(s.latest)
+	s.mu.Unlock()
+	if err == nil {
+		err = os.WriteFile(s.termFile, saved, 0o600)
+	}
+	if err != nil {
+		slog.Warn("cannot note which controller leads", "error", err)
+	}
 }
 
 // mostLastRequests bounds the memory that names take. It is a guess.
@@ -132,7 +162,9 @@ func (s *starts) hear(r *registration, term *agentv1.Term) (incarnation string, 
 		return incarnation, true
 	}
 	if term.Incarnation != s.latest.GetIncarnation() || term.Number != s.latest.GetNumber() {
-		s.lastRequests, s.lastDropped = nil, 0
+		if s.lastRequests, s.lastDropped = nil, 0; s.termFile != "" {
+			go s.saveTerm()
+		}
 	}
 	s.latest = term
 	return incarnation, false
