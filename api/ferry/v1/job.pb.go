@@ -1365,8 +1365,10 @@ type Progress struct {
 	DisksLeft int64 `protobuf:"varint,60,opt,name=disks_left,json=disksLeft,proto3" json:"disks_left,omitempty"`
 	// The local disks of some stopped VM are being copied.
 	CopiesStoppedDisks bool `protobuf:"varint,61,opt,name=copies_stopped_disks,json=copiesStoppedDisks,proto3" json:"copies_stopped_disks,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Some VM is being restarted, or will be if it still cannot move live after a wait.
+	RestartsVms   bool `protobuf:"varint,62,opt,name=restarts_vms,json=restartsVms,proto3" json:"restarts_vms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1458,6 +1460,13 @@ func (x *Progress) GetDisksLeft() int64 {
 func (x *Progress) GetCopiesStoppedDisks() bool {
 	if x != nil {
 		return x.CopiesStoppedDisks
+	}
+	return false
+}
+
+func (x *Progress) GetRestartsVms() bool {
+	if x != nil {
+		return x.RestartsVms
 	}
 	return false
 }
@@ -2372,7 +2381,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04cure\x18\x05 \x01(\tR\x04cure\"\x86\x02\n" +
+	"\x04cure\x18\x05 \x01(\tR\x04cure\"\xa9\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03vms\x18\x01 \x01(\x05R\x03vms\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\x05R\x05moved\x12\x16\n" +
@@ -2383,7 +2392,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\x12\x1d\n" +
 	"\n" +
 	"disks_left\x18< \x01(\x03R\tdisksLeft\x120\n" +
-	"\x14copies_stopped_disks\x18= \x01(\bR\x12copiesStoppedDisks\"\x9a\x05\n" +
+	"\x14copies_stopped_disks\x18= \x01(\bR\x12copiesStoppedDisks\x12!\n" +
+	"\frestarts_vms\x18> \x01(\bR\vrestartsVms\"\x9a\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +

@@ -30,6 +30,8 @@ func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequ
 			return outcome.StillInDoubt(name)
 		case req.Release && vm.Move.UnderWay():
 			return outcome.StillMoving(vm.VM)
+		case req.Release && vm.Rebooting && r.answers(vm.Host):
+			return outcome.Refusef("%s is being rebooted, and a release would leave it shut off\n  try: repeat this command once it runs again; or first run ferry vm stop %[1]s", name)
 		case req.Release && vm.Attached() && r.Fleet.HasRestarted(vm.VM):
 			if err := r.checkReleaseAfterRestart(ctx, vm.VM); err != nil {
 				return err
@@ -46,6 +48,11 @@ func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequ
 		return r.proof.CheckFenceOf(ctx, req.Names...)
 	}
 	return nil
+}
+
+func (r *Deleter) answers(name string) bool {
+	host, _ := r.Fleet.Host(name)
+	return host.Report.Answered()
 }
 
 // libvirtRuns reports whether a domain is more than a record, or the paused copy that an open move has left.

@@ -432,6 +432,7 @@ func (inv *Inventory) Describe(name string) (VM, bool) {
 
 func (inv *Inventory) describe(vm fleet.VM) VM {
 	described := VM{VM: vm, State: inv.state(vm), Stale: vm.Incarnation != inv.incarnation}
+	described.Rebooting = inv.rebooting[vm.Name] > 0
 	described.Absent = inv.booting[vm.Name] == 0 && inv.isAbsent(vm)
 	if h := inv.hosts[vm.Host]; inv.hasFreshReport(h, vm) {
 		held := h.report.CopyOf(vm.Name)

@@ -95,6 +95,12 @@ func (r *Runner) RolloutOf(place string, hosts []string) (rollout string) {
 	return rollout
 }
 
+// ExclusionsOf names the hosts to which no VM of a host that is being drained may go.
+func (r *Runner) ExclusionsOf(host string) (excluded []string) {
+	r.with(func(s *job.State, _ time.Time) { excluded = s.ExclusionsOf(host) })
+	return excluded
+}
+
 // Reserved returns, by host, the memory that is set aside for moves and for copies made ahead.
 func (r *Runner) Reserved() (reserved map[string]fleet.Bytes) {
 	r.with(func(s *job.State, _ time.Time) {

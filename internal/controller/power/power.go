@@ -35,7 +35,11 @@ func (d *Driver) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (*fer
 		if err := d.awaitTakeBack(ctx, name); err != nil {
 			return err
 		}
-		_, err := d.Reach(ctx, lifecycle.Goal{VM: name, Ends: true, Grace: grace, Running: req.ToStartAgain, Sequence: req.Sequences[name]})
+		goal := lifecycle.Goal{VM: name, Ends: true, Grace: grace, Running: req.ToStartAgain, Sequence: req.Sequences[name]}
+		if vm, _ := d.Fleet.VM(name); goal.Running {
+			goal.Avoid = strings.Join(d.Jobs.ExclusionsOf(vm.Host), " ")
+		}
+		_, err := d.Reach(ctx, goal)
 		if err == nil && !req.ToStartAgain {
 			err = d.oweNoBoot(ctx, name)
 		}

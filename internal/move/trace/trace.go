@@ -160,6 +160,11 @@ const TooLate = "its deadline is in"
 // AbortedAsTooLate reports whether that is why the move was aborted.
 func (r Report) AbortedAsTooLate() bool { return strings.Contains(r.Reason, TooLate) }
 
+// AbortedForLimits reports whether the move was aborted because no pause would have been short enough.
+func (r Report) AbortedForLimits() bool {
+	return strings.Contains(r.Reason, "max_silence") || strings.Contains(r.Reason, "called off")
+}
+
 // A Round is one pass over a VM's memory while it runs, or several.
 type Round struct {
 	Sent fleet.Bytes   `json:"sent"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
@@ -44,12 +45,20 @@ func (a *Admission) awaitAbsentHosts(now time.Time) {
 
 // staysStuck reports whether the VM has waited long enough for a host to which it can move live.
 func (t *Task) staysStuck(now time.Time) bool {
-	if t.stuckSince.IsZero() || !t.Blocked() {
-		return false
-	}
-	waited, left := now.Sub(t.stuckSince), t.Parent.AnswerBy().Sub(now)
+	return !t.stuckSince.IsZero() && t.Blocked() && now.Sub(t.stuckSince) > stuckAfter && (t.stuckForAll || t.hasWaitedEnough(t.stuckSince, now))
+}
+
+// hasWaitedEnough is for a VM that some trouble, which may pass, has kept from moving live since then.
+func (t *Task) hasWaitedEnough(since, now time.Time) bool {
+	waited, left := now.Sub(since), t.Parent.AnswerBy().Sub(now)
 	_, needs := t.graceWithin(left)
-	return waited > stuckAfter && (t.stuckForAll || left < max(waited, 2*needs))
+	return waited > longestWaitToMoveLive || left < max(waited, 2*needs)
+}
+
+// headsForRestart reports whether the VM is being restarted, or is in one of the waits that end in a restart.
+func (t *Task) headsForRestart() bool {
+	waits := !t.stuckSince.IsZero() && t.Blocked() || t.Setbacks >= maxSetbacks
+	return !t.Over() && (t.Reason == ferryv1.BeingRestarted || waits && t.mayRestart())
 }
 
 // findStuckForAll places the moves as if every host answered, and no path had failed.

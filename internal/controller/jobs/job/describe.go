@@ -88,6 +88,7 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 	for _, t := range j.Tasks {
 		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
 		t.showDisks(p)
+		p.RestartsVms = p.RestartsVms || t.headsForRestart()
 		movedByAnother := j.Ahead && t.State == TaskCommitted
 		if t.State != TaskSkipped && !movedByAnother {
 			p.Vms++

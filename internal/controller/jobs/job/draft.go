@@ -72,6 +72,16 @@ func (s *State) inheritExclusions(draft *Job) {
 	draft.excluded = slices.Compact(draft.excluded)
 }
 
+// ExclusionsOf names the hosts that the maintenances which hold a host keep its VMs off.
+func (s *State) ExclusionsOf(host string) (excluded []string) {
+	for _, m := range s.book.Live() {
+		if m.Held() && m.Has(host) {
+			excluded = append(excluded, m.Excluded()...)
+		}
+	}
+	return excluded
+}
+
 // freeName names a new maintenance after its first job.
 func (s *State) freeName(draft *Job, place string) string {
 	name := draft.ID()

@@ -75,6 +75,9 @@ func (s *State) showHolds(v *View) {
 				s.book.Recover(name, hold)
 			}
 		}
+		for _, hold := range v.LostHolds[name] {
+			s.undoRestoredReturn(hold)
+		}
 	}
 	s.holdNewHosts(v)
 
@@ -103,6 +106,19 @@ func (s *State) showHolds(v *View) {
 		if j.HasPlace() && j.Ahead && !slices.ContainsFunc(s.running, comesFirst) {
 			v.eachHost(j, func(h *plan.Host) { h.DrainPrepared = true })
 		}
+	}
+}
+
+// undoRestoredReturn is for a hold that the store has lost. If that seals a host which a return from the backup had
+// reopened, a later drain had ended the return.
+func (s *State) undoRestoredReturn(lost fleet.Hold) {
+	m := s.book.Named(lost.Maintenance)
+	if m == nil || m.Stage() != maintenance.Returning || m.Held() || lost.AwaitsReturn {
+		return
+	}
+	if j := s.jobOf(m); j != nil && j.IsReturn() && j.awaitsOperator() {
+		s.release(j, func(served *maintenance.Maintenance) bool { return served == m }, JobTakenOver)
+		m.Enter(maintenance.Draining, true)
 	}
 }
 

@@ -374,6 +374,9 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	didNotConverge := !report.DestinationFailed && a.HasReport() && report.Sent > 0 && !report.AbortedForJob()
 	if didNotConverge {
 		t.Setbacks++
+		if t.faultySince = cmp.Or(t.faultySince, now); report.Reason == "" || report.AbortedForLimits() {
+			t.faultySince = time.Time{}
+		}
 	} else if report.DestinationFailed && report.Outcome == trace.Aborted {
 		s.health.NoteFailedMove(path, now)
 	}

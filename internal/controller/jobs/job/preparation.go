@@ -99,6 +99,9 @@ func (t *Task) CanTakeOver(earlier *Task, v *View) bool {
 	if earlier == nil || earlier == t || !earlier.Parent.Ahead || earlier.Evicted {
 		return false
 	}
+	if breaksSpread := earlier.Overrides.SharesHost || earlier.Overrides.SharesRack; breaksSpread && !t.Parent.Emergency.IgnoreSpread {
+		return false
+	}
 	a := earlier.Attempt
 	chosenAnother := t.To != "" && t.To != a.To
 	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Transfer, a.To) && !v.joinsItsGroup(earlier) && t.mayCarryOn(a.Move, v)

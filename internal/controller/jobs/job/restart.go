@@ -28,6 +28,9 @@ const (
 	// or once no host has been fast enough and able to run it for stuckAfter.
 	maxSetbacks = 3
 	stuckAfter  = 10 * time.Second
+
+	// longestWaitToMoveLive outlasts the reboot of a host.
+	longestWaitToMoveLive = 10 * time.Minute
 )
 
 // Restart shuts a VM down, and boots it on another host. Call State.NoteRestart when that has ended. From the
@@ -54,6 +57,7 @@ type restartPlan struct {
 	wasRebooted   bool // this leader has had it shut down
 	forLimits     bool // this leader has planned it because no move would keep the VM's limits
 
+	faultySince time.Time // of its latest setbacks, if they were not for how the VM writes
 	stuckSince  time.Time // zero unless the latest placement has found every host too slow for the VM, or unable to run it
 	stuckForAll bool      // and so would those be that are failing now
 }
@@ -149,7 +153,7 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	case vm.MissedWrite:
 		why = vm.Name + " " + trace.Untrackable
 	case task.Parent.Ahead:
-	case task.Setbacks >= maxSetbacks:
+	case task.Setbacks >= maxSetbacks && (task.faultySince.IsZero() || task.hasWaitedEnough(task.faultySince, t.now)):
 		why, task.forLimits = cmp.Or(task.LastFailure, doesNotConverge), true
 	case task.staysStuck(t.now):
 		why, task.forLimits = task.Reason, true

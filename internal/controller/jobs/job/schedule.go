@@ -128,6 +128,10 @@ func (j *Job) AwaitOperator(restartedAs string, now time.Time) {
 	}
 }
 
+func (j *Job) awaitsOperator() bool {
+	return len(j.Interventions) > 0 && j.Interventions[len(j.Interventions)-1].What == pausedByRestore
+}
+
 // DoubtedIncarnation is the one that must prove intact for the job to go on. It is empty once an operator has steered the job.
 func (j *Job) DoubtedIncarnation() string {
 	if n := len(j.Interventions); n > 0 && j.Outcome == "" {

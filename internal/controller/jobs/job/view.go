@@ -98,6 +98,9 @@ type VM struct {
 	// These are the kinds of spread that any VM of its group asks for.
 	GroupSpread, GroupSpreadRacks bool
 
+	// Rebooting means that a reboot or a restart is under way, so the VM is stopped only for a moment.
+	Rebooting bool
+
 	// RunsOnHost means that Host has said so, since the record last changed.
 	RunsOnHost bool
 

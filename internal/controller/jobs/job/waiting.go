@@ -54,6 +54,8 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 		s.out.finish(task, TaskLost, "the VM has been deleted")
 	case deleted:
 		s.out.finish(task, TaskSkipped, "the VM has been deleted")
+	case vm.Rebooting && task.Parent.IsReturn() && !task.MakesRoom:
+		task.MarkBlocked("the VM is being rebooted", t.now)
 	case vm.State == ferryv1.Stopped && task.Parent.byHand():
 		s.out.finish(task, TaskAborted, "the VM has been shut down")
 	case vm.State == ferryv1.Stopped:

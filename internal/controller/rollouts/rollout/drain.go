@@ -139,7 +139,7 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 		notes.heldUpSince = time.Time{}
 	}
 	progress := job.GetProgress()
-	advances := notes.moves != rack.Moves || notes.done != progress.GetDone() || progress.GetCopiesStoppedDisks()
+	advances := notes.moves != rack.Moves || notes.done != progress.GetDone() || progress.GetCopiesStoppedDisks() || progress.GetRestartsVms()
 	if advances || job.GetPaused() || !rack.JobAccepted || s.hasMaintenanceIn(rack, maintenance.Returning) {
 		notes.lastProgress, notes.moves, notes.done = s.now, rack.Moves, progress.GetDone()
 	}

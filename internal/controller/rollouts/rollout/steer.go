@@ -103,11 +103,12 @@ func (s *State) stopIfDoneHostsDie() {
 	}
 }
 
-// countDoneHosts leaves out the hosts that are closed or declared down.
+// countDoneHosts leaves out the hosts that are closed, as are those that were dead before their maintenance.
+// One that has been declared down since then still counts.
 func (s *State) countDoneHosts() (dead, all int32) {
 	for _, rack := range s.RacksIn(ferryv1.RackDone) {
 		for _, h := range s.view.hostsOf(rack.Name) {
-			if h.Cordoned || h.Down {
+			if h.Cordoned {
 				continue
 			}
 			if all++; h.SilentFor >= 2*deadAfter {
