@@ -188,7 +188,16 @@ func (b *Backup) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM,
 		if json.Unmarshal(document, &state) != nil || state.Incarnation != old.Incarnation || !b.mayImport(state) || state.MayHaveDeleted(next.Name, lastDeletion) {
 			return nil
 		}
-		_, swapped, err := b.ledger.Swap(ledger.WhileUnchanged(ctx, old.Incarnation, ledger.Document{Key: recovery.StateKey, Value: document}), old, next)
+		whileAllowed := ledger.WhileUnchanged(ctx, old.Incarnation, ledger.Document{Key: recovery.StateKey, Value: document})
+		var swapped bool
+		if isNamesake := old.Exists && next.Hypervisor == fleet.External && location.KeyOf(old.VM.NIC) != location.KeyOf(next.NIC); !isNamesake {
+			_, swapped, err = b.ledger.Swap(whileAllowed, old, next)
+		} else if gone, deleted, errDelete := b.ledger.Delete(whileAllowed, old); deleted { // only a deletion withdraws its route
+			old = gone
+			continue
+		} else {
+			err = errDelete
+		}
 		switch {
 		case errors.Is(err, ledger.ErrDeposed): // the state has changed
 			continue

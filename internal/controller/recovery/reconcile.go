@@ -105,8 +105,7 @@ func (e Evidence) putBack(kept fleet.VM) (swap handover.Swap, needed bool) {
 		if speaker, isServer := e.speakerOf(kept); isServer {
 			return swap, isLater && e.hasPlaceFor(speaker)
 		}
-		leavesARoute := exists && (found.NIC.MAC != kept.NIC.MAC || found.NIC.VNI != kept.NIC.VNI) // which only a deletion withdraws
-		return swap, isLater && !leavesARoute && !e.Hosts[kept.Host].ThirdParty
+		return swap, isLater && !e.Hosts[kept.Host].ThirdParty
 	}
 	swap.New, needed = handover.PutBack(swap.Old, handover.Record{VM: kept, Exists: true}, kept.Host)
 	return swap, needed
