@@ -7,7 +7,7 @@
 **The cause.** A page of a list was 4,096 records, whatever their size. The member needed more than the ten seconds that a caller allows for a page, and each new try began it again.
 
 **The fix.** A page also ends at 2 MiB, and the member reads it 32 records at a time. The same backup then took 20 s on three busy cores, and the member peaked at 7 GiB, its mapped database included.
-The protocol is the same. A backup must still be read [within a minute](bug-92-a-large-backup.md), which a store that is nearly full may exceed; that was not tried.
+The protocol is the same. The backup's [limit of a minute](bug-92-a-large-backup.md) has gone since.
 
 **The test:** `replica.TestAPageOfLargeRecordsIsSmall`.
 

@@ -7,7 +7,8 @@
 **Cause.** Only the leader that had ordered a boot knew of it. A host's report left out a copy that was still being launched, so the VM seemed lost.
 
 **Fix.** A host reports the VMs that it has been told to start. Such a VM is `unknown`, and keeps its host from being safe. Each poll and each start also carries the number of the leader's term, and a host that a later leader has polled refuses
-an earlier one's start (`agent/starts.go`). So a request that is still on its way cannot undo "safe" either. An agent that restarts forgets that number until its next poll.
+an earlier one's start (`agent/starts.go`). So a request that is still on its way cannot undo "safe" either.
+An agent that restarted used to forget that number until its next poll. It now keeps it in the file `term` (`TestARestartedAgentStillRefusesAFormerLeader`, a unit test). No poll waits for that write, so a power cut just after an election can still lose it.
 
 **Cost.** The agents' API has the new fields `term` and `starting`. A start that is overtaken by a change of leader is refused, and has to be repeated. An agent of release 0.1 has this bug until it is upgraded.
 

@@ -30,8 +30,9 @@ and a move that ends between two leaders while its source is silent. A drain who
 **Considered.** The source could write its result into the ledger. But the VM's record is the destination's by then, so that needs a new kind of record and a rule for who may write it.
 Agents already keep their reports, those of the last release too, so asking needs no change to them.
 
-**What stays pending for ever.** The source loses power, or its agent restarts after it has deleted the copy and before any controller has asked. A failed check
-then still shows, since the source [tells the VM's host](bug-218-a-damaged-vm-moves-on.md).
+**A check that can never be made.** If the source loses power, or its agent restarts after it has deleted the copy and before any controller has asked, the result is gone. Such a check used to stay `pending` for ever.
+It becomes `unknown` once the source answers with neither the copy nor a report, and the exit code stays 4 (`TestACheckIsNoLongerPendingOnceItsSourceIsBackWithoutTheCopy`, which failed without that).
+It stays `pending` while the source is silent, since a source that is only cut off still has the copy. A failed check shows in any case, since the source [tells the VM's host](bug-218-a-damaged-vm-moves-on.md).
 
 **Tests.** In `controller/jobs`: `TestAMissedWriteIsReportedAlthoughItsSourceWasAwayAtTheCommit`, `TestAJobShowsTheFailedCheckOfASourceThatWasAwayAtTheCommit` and
 `TestAMoveThatNoLeaderHasSeenEndIsPendingWhileItsSourceIsSilent`. In `cli`: `TestTheExitCodeFollowsTheMemoryCheck`.

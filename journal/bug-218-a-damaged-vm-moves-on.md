@@ -20,7 +20,7 @@ Only hosts that have held the VM know its lineage, so no other host can pin a VM
 
 | Option | Why not |
 | --- | --- |
-| Refuse to move a VM whose check is pending | A check stays pending for ever if its source loses power, so that would block drains of sound VMs. |
+| Refuse to move a VM whose check is pending | A check has no result if its source loses power, so that would block drains of sound VMs. |
 | Keep the mark in the VM's record | An agent of 85a756e2 cannot swap a record with a field that it does not know. A restore would lose the mark, and a controller would have to change a record in the middle of a handover. |
 | Keep the VM's last moves in its label | Any bound on that list leaves the same gap. |
 

@@ -14,4 +14,7 @@ Making the restart itself last until then was considered. The last VM of a drain
 
 **What is left.** A frame is no proof that a guest's services run, and firmware that boots from the network sends one early. An agent of 8d6a4501 reports no boot.
 
+No rule on the host can close that gap. Two guests can send the same frames while one serves and the other replays a log for an hour, so any fixed wait is wrong for one of them. It takes a readiness check that the tenant defines, which would be a new feature.
+No independent review has judged this argument.
+
 **Tests.** `TestNoVMIsRestartedWhileAnotherOfItsSpreadGroupIsBooting` and `TestAGuestIsBootingUntilAWhileAfterItsFirstFrame`.

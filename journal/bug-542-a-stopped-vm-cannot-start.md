@@ -1,6 +1,6 @@
 # Bug 542: a stopped VM goes to a host where it cannot start
 
-Narrowed. Independent reviews of the design and of maintenance found it.
+Fixed. Independent reviews of the design and of maintenance found it.
 
 **How it showed.** A drain gave a stopped VM and its local disk to a full host, to its spread partner's, or to one on probation, although a better one was open.
 
@@ -8,6 +8,9 @@ Narrowed. Independent reviews of the design and of maintenance found it.
 
 **Fix.** `plan.Site.Park` chooses by the rules and the ranking of a boot, and books each VM beside those before it. VMs with disks choose first.
 
-**What is left.** If no host could start the VM, it still goes to the nearest thing to one, since the place must be emptied. `vm start` still prefers a VM's own host, even on probation.
+**The start.** `vm start` preferred a guest's own host even on probation. Health now ranks first, so a guest may boot on another host than its last. A reboot, a domain, and a guest whose disk is local or not identified stay on their own host.
 
-**Tests.** `TestAStoppedVMGoesWhereItCouldStart`. `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation` is marked, and shows the start on probation.
+**If no host could start the VM,** it still goes to the nearest thing to one. No choice is better: by the premise no open host can start it, and its own is about to lose power. On an open host it can start as soon as room is made, and a return brings it home.
+Refusing the drain would hold up a maintenance for a VM that does not run. No independent review has judged this argument.
+
+**Tests.** `TestAStoppedVMGoesWhereItCouldStart`, and `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation`, which was the marked test.

@@ -10,6 +10,6 @@ Waiting to the last moment was only considered: the guest would lose its time to
 
 **Cost.** One more placement while such a VM is blocked, and a later restart if the host stays away.
 
-**What is left.** A drain that is ordered while the host is away plans the restart at once. Its dry run says so.
+A drain that was ordered while the host was away still planned the restart at once. That went with [bug 815](bug-815-a-schedule-restarts-for-an-absent-host.md).
 
 **Test.** `TestAVMWaitsForItsOnlyFastDestinationBeforeItIsRestarted`, which failed without the fix.

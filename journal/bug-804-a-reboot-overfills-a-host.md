@@ -6,10 +6,10 @@ Fixed. An independent review of the promises found it.
 
 **Cause.** The checks before the shutdown dropped the domain's new size, and a VM that a reboot has stopped may always boot on its own host.
 
-**Fix.** `checkRoomToGrow` looks for room for the new memory and vCPUs before the shutdown, and credits the host with only the old.
+**Fix.** `reserveRoomToGrow` looks for room for the new memory and vCPUs before the shutdown, and credits the host with only the old.
 
 **Cost.** Such a reboot is refused, and needs `--at` or more room.
 
-**What is left.** The growth is not reserved, so the host may fill while the guest shuts down, as when two enlarged domains reboot at once.
+**The rest.** At first the growth was not reserved, so the host could fill while the guest shut down. The check now reserves it under the lock on the fleet's room. The reboot's goal stores the reservation for the next leader, which no test covers.
 
-**Test.** `TestADomainThatCouldNotBootAgainIsLeftRunning`.
+**Tests.** `TestADomainThatCouldNotBootAgainIsLeftRunning`, and `TestAHostKeepsTheRoomIntoWhichARebootingDomainGrows`, which failed without the reservation.

@@ -1,7 +1,14 @@
 # Bug 815: a schedule restarts a VM whose destination is only away
 
-**Open.** An independent review of the fixes to the control plane found it. A drain was scheduled with `--if-stuck restart`, and accepted as a live move. The only fast host's agent was away for 12 s as its window of 20 minutes opened, and the VM was rebooted after 2 s. 8d6a4501 does the same.
+**Fixed.** An independent review of the fixes to the control plane found it. A drain was scheduled with `--if-stuck restart`, and accepted as a live move. The only fast host's agent was away for 12 s as its window of 20 minutes opened, and the VM was rebooted after 2 s. 8d6a4501 does the same.
 
 **Cause.** The window's admission runs `planRestarts`, which lacks the wait of [bug 776](bug-776-a-restart-for-an-absent-host.md)'s fix.
 
-No fix has been tried, and it has no test.
+**Fix.** Admission still plans the restart, which shows that the drain can finish without the host. It then takes the restart back if a silent host could take the VM live, and the running drain's one rule decides how long to wait (`jobs/job/absent.go`).
+That covers schedules and plain drains, and also a VM that only the absent host is able to run. Keeping the restart and holding it was considered: the next leader would not have known why it was held.
+
+**Cost.** If the host stays away, the restart comes after half the window, or ten minutes. Its room is not booked meanwhile. A window with no time for the wait gets the restart at once.
+
+**A wrong first try** lost the VM's profile, which a planned restart discards, and so sent the VM to the slow host.
+
+**Test.** `TestADrainThatIsAdmittedWithoutItsOnlyLiveDestinationWaitsForIt`, which failed without the fix.

@@ -4,8 +4,10 @@
 
 **Cause.** Bug 669's fix put the new record over the restored one, and only a deletion withdraws a route.
 
-**Fix.** Such a record is not put back. Deleting the restored VM first would be better, and was not tried.
+**A first fix** did not put such a record back. As in 8d6a4501, the restore then brought the old VM back and forgot the new one.
 
-**Cost.** As in 8d6a4501, that restore brings the old VM back and forgets the new one.
+**Fix.** The controller first deletes the restored VM, which leaves a tombstone, and then puts the later one back. Both writes hold only while the recovery allows them.
 
-**Test.** `TestNoExternalVMIsPutBackOverAnotherMACsRoute` failed without the fix. The review's script passes with it.
+**Cost.** One more write for each such VM.
+
+**Test.** `TestARestoreKeepsAnExternalVMThatReplacedAnotherAndWithdrawsTheOldRoute`, which failed without the fix. It replaces the first fix's test, which required that the later record be dropped.

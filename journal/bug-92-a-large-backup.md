@@ -7,6 +7,8 @@
 **The cause.** The restore stopped reading at 2 GiB, before gzip's checksum. Had a record ended just there, it would have restored the first part as if that were all.
 
 **The fix.** It decodes one record at a time, to the end of the file. The format is the same, and it cost nothing.
-A backup must still be read from the store within a minute, and fails with an error if it is not.
+
+**The rest.** A backup also had to be read from the store within a minute. A list now fails only after a minute in which it got no further than before.
+`TestABackupGoesOnForAsLongAsItGetsFurther` failed without that. It uses a slow stand-in for a member, and no full store was tried.
 
 **The test:** `ledger.TestABackupOfMoreThan2GiBCanBeRead`.
