@@ -23,8 +23,10 @@ func DetachedRoom() int64 {
 	if initIsSystemd() {
 		return roomIn(mountPoint, "0::/"+slice)
 	}
-	groups, _ := os.ReadFile("/proc/1/cgroup")
-	return roomIn(mountPoint, string(groups))
+	groups, _ := os.ReadFile("/proc/self/cgroup")
+	ofVersion1, _, _ := strings.Cut(string(groups), "0::") // which Detach does not leave
+	inits, _ := pathOf(initPid)
+	return roomIn(mountPoint, ofVersion1+"0::"+inits)
 }
 
 // roomIn takes a process's list of cgroups, of either version. Cached files give way, so they do not count.
