@@ -58,3 +58,45 @@ func TestAnEvacuationVouchesForNoOtherHost(t *testing.T) {
 	r.expect(0, "host evacuate r0h0 --fenced")
 	r.wantBoots("db@r0h0 db@r1h0")
 }
+
+// Bug 972. Each command gives the VM's record a new sequence.
+func TestAnEvacuationOwesABootUntilTheVMHasRun(t *testing.T) {
+	t.Parallel()
+	for command, code := range map[string]int{"vm start db": exitRefused, "undrain r0 --return": 0} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.expect(0, "vm create db --at r0h0")
+			r.expect(0, "vm stop db")
+			r.expect(0, "drain r0")
+			r.expect(0, "vm start db")
+			r.expect(0, "undrain r0")
+			r.setDead("r1h0", true)
+			r.unfitHosts.Store("r0h0", "the disk is locked")
+			r.unfitHosts.Store("r0h1", "the disk is locked")
+			r.expect(1, "host evacuate r1h0 --fenced")
+			r.expect(code, command)
+			r.unfitHosts.Clear()
+			r.expect(0, "host evacuate r1h0 --fenced", "with 1 VM")
+			r.expect(0, "vm list db", "running")
+		})
+	}
+}
+
+// Bug 973. The other rack has room for the VM only once.
+func TestAnEvacuationTakesOverFromARestartWhoseSourceHasDied(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --memory 768MiB --disk /d")
+	r.obstacles.Store("db", "a device is passed through")
+	died := make(chan struct{})
+	r.onPowerButton.Store("db", func() {
+		r.setDead("r0h0", true)
+		close(died)
+	})
+	r.expect(0, "drain r0 --if-stuck restart --reason failing --detach")
+	<-died
+	r.expect(0, "host evacuate r0h0 --fenced", "with 1 VM")
+	r.awaitRunning("db", "r1h0")
+	r.wantBoots("db@r0h0 db@r1h0")
+}

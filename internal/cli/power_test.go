@@ -16,6 +16,9 @@ import (
 )
 
 func (a listAgent) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
+	if first, set := a.rig.onPowerButton.LoadAndDelete(req.Msg.Vm); set {
+		first.(func())()
+	}
 	if _, err := a.held(); err != nil {
 		return nil, err
 	}

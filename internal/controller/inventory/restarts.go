@@ -16,6 +16,16 @@ func (inv *Inventory) ReserveForRestart(vm, host string) {
 	inv.editRestarts(vm, func() { inv.restarts[vm] = host })
 }
 
+// FreeRoomOfRestart is for a restart that has been called off, and has yet to end.
+func (inv *Inventory) FreeRoomOfRestart(vm string) {
+	inv.editRestarts(vm, func() {
+		if _, is := inv.restarts[vm]; is {
+			inv.restarts[vm] = ""
+			delete(inv.growths, vm)
+		}
+	})
+}
+
 // IsRestarting reports whether the VM is between ReserveForRestart and EndRestart.
 func (inv *Inventory) IsRestarting(vm string) bool {
 	inv.mu.RLock()

@@ -209,6 +209,9 @@ func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
 		if !p.vm.IsShutDown() {
 			p.vm.VM, errUndo = d.markStopped(ctx, p.vm.VM)
 		}
+		if errUndo == nil && !p.goal.Evacuates { // an evacuation notes all its failures at once
+			errUndo = d.keepOwingBoot(ctx, p.before.VM, p.vm.VM)
+		}
 		if errUndo == nil && p.before.IsShutDown() && p.vm.Host != p.before.Host {
 			_, errUndo = d.handOver(ctx, p.vm.VM, p.before.Host)
 		}

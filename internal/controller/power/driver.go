@@ -69,6 +69,9 @@ func (d *Driver) Reach(ctx context.Context, goal lifecycle.Goal) (inventory.VM, 
 
 func (d *Driver) reach(ctx context.Context, p *pursuit) (inventory.VM, error) {
 	goal := p.order
+	if goal.Running && (goal.Evacuates || goal.Fenced) {
+		d.takeOverRestart(goal.VM)
+	}
 	earlier := awaitEnds(ctx, d.goals.add(p))
 	if goal.IsReboot() {
 		defer d.Fleet.Rebooting(goal.VM)()

@@ -138,14 +138,37 @@ func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms 
 
 // oweNoBoot must succeed before a stop is confirmed. The stop of a stopped VM leaves its record as it is.
 func (d *Driver) oweNoBoot(ctx context.Context, vm string) error {
+	return d.editEvacuationsOf(ctx, vm, func(e *lifecycle.Evacuation) { delete(e.VMs, vm) })
+}
+
+func (d *Driver) editEvacuationsOf(ctx context.Context, vm string, edit func(*lifecycle.Evacuation)) error {
 	documents, err := d.Ledger.Documents(ctx, lifecycle.EvacuationPrefix)
 	for _, document := range documents {
 		if bytes.Contains(document.Value, []byte(strconv.Quote(vm))) {
 			host := strings.TrimPrefix(document.Key, lifecycle.EvacuationPrefix)
-			err = errors.Join(err, d.editEvacuation(ctx, host, func(e *lifecycle.Evacuation) { delete(e.VMs, vm) }))
+			err = errors.Join(err, d.editEvacuation(ctx, host, edit))
 		}
 	}
 	return err
+}
+
+// keepOwingBoot is for a record that has got a new sequence, although its VM has not run since it had the old one.
+func (d *Driver) keepOwingBoot(ctx context.Context, old, next fleet.VM) error {
+	owed := lifecycle.OwedBoot{MAC: old.MAC, Sequence: old.Sequence}
+	return d.editEvacuationsOf(ctx, old.Name, func(e *lifecycle.Evacuation) {
+		if e.VMs[old.Name] == owed {
+			e.VMs[old.Name] = lifecycle.OwedBoot{MAC: old.MAC, Sequence: next.Sequence}
+		}
+	})
+}
+
+// takeOverRestart calls off a drain's restart that is still waiting for a dead host to shut its VM down, and
+// frees the room that it keeps.
+func (d *Driver) takeOverRestart(name string) {
+	if vm, _ := d.Fleet.VM(name); d.Fleet.IsRestarting(name) && !vm.Stopped && d.isGone(vm.Host) {
+		d.goals.callOff(name, nil)
+		d.Fleet.FreeRoomOfRestart(name)
+	}
 }
 
 // giveUpStagedCopy has the destination of a dead host's move give up its copy. After a preparation, it

@@ -127,7 +127,7 @@ func (p *pursuit) allowForGrace() {
 // restarted store.
 func (p *pursuit) mayPass(err error) bool {
 	switch {
-	case !p.goal.Running, errors.Is(err, errCalledOff), errors.Is(err, errFromBackup), connect.CodeOf(err) == connect.CodeNotFound:
+	case !p.goal.Running, p.calledOff.Load() && p.goal.Job != "", errors.Is(err, errCalledOff), errors.Is(err, errFromBackup), connect.CodeOf(err) == connect.CodeNotFound:
 		return false
 	case p.refusal != nil && !p.goal.Ends:
 		return false
@@ -193,7 +193,7 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	} else if err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace && !p.vm.Stopped {
 		return err
 	}
-	others := func() []string { return d.hostsToAsk(p.vm.VM, p.goal) }
+	others := func() []string { return d.hostsToAsk(p) }
 	if pinned, known := d.Disks.IsPinned(ctx, p.vm.VM, others); !known {
 		return d.keepToSharers(ctx, p)
 	} else if !pinned {

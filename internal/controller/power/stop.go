@@ -245,6 +245,7 @@ func (d *Driver) handOver(ctx context.Context, vm fleet.VM, to string) (fleet.VM
 		return vm, fmt.Errorf("%w: %s", jobs.ErrMustStay, reason)
 	}
 	if err == nil {
+		err = d.keepOwingBoot(ctx, vm, next)
 		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
 		defer cancel()
 		_ = d.HaveRecordRead(ctx, next) // or else its next poll tells that host to keep the record

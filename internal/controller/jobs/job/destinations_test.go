@@ -61,7 +61,7 @@ func TestACordonEndsAMoveToTheHostThatItNames(t *testing.T) {
 
 // Bug 543.
 func TestADrainKeepsToTheExclusionsOfOneThatItOverlaps(t *testing.T) {
-	hostsOf := map[string][]string{"r0": {"r0h0", "r0h1"}, "r0h0": {"r0h0"}, "r0h1": {"r0h1"}, "r1": {"r1h0"}}
+	hostsOf := map[string][]string{"r0": {"r0h0", "r0h1"}, "r0h0": {"r0h0"}, "r0h1": {"r0h1"}, "r1": {"r1h0"}, "r2": {"r2h0"}}
 	for _, test := range []struct {
 		first, second string
 		hasEnded      bool
@@ -83,6 +83,10 @@ func TestADrainKeepsToTheExclusionsOfOneThatItOverlaps(t *testing.T) {
 		s.Assign(second, hostsOf, &View{})
 		if slices.Contains(second.excluded, "r1h0") != test.excludes {
 			t.Errorf("%+v: the second drain excludes %v", test, second.excluded)
+		}
+		wider := New(&ferryv1.Order{Id: "wider", Drain: "r2", Also: []string{test.second}}, "bob", s.now)
+		if s.Assign(wider, hostsOf, &View{}); slices.Contains(wider.excluded, "r1h0") != test.excludes { // bug 974
+			t.Errorf("%+v: a drain of another place too excludes %v", test, wider.excluded)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (s *State) Assign(draft *Job, hostsOf map[string][]string, v *View) {
 }
 
 // inheritExclusions keeps a drain from taking VMs to where another has been told not to. That is a drain
-// under way of some of the same hosts, or a maintenance that holds all of them, as a rack's does its host.
+// under way of some of the same hosts, or a maintenance that holds all of one of its places, as a rack's does its host.
 func (s *State) inheritExclusions(draft *Job) {
 	for _, other := range s.running {
 		if other.IsDrain() && other.Outcome == "" && other.Cancellation() == nil && slices.ContainsFunc(draft.hosts, other.Has) {
@@ -64,7 +64,10 @@ func (s *State) inheritExclusions(draft *Job) {
 		}
 	}
 	for _, m := range s.book.Live() {
-		if len(draft.Order.Exclude) == 0 && m.Held() && len(draft.hosts) > 0 && containsAll(m.Hosts(), draft.hosts) {
+		holds := func(place string) bool {
+			return len(draft.hostsByPlace[place]) > 0 && containsAll(m.Hosts(), draft.hostsByPlace[place])
+		}
+		if len(draft.Order.Exclude) == 0 && m.Held() && slices.ContainsFunc(draft.Order.Places(), holds) {
 			draft.excluded = append(draft.excluded, m.Excluded()...)
 		}
 	}
