@@ -12,3 +12,4 @@ That covers schedules and plain drains, and also a VM that only the absent host 
 **A wrong first try** lost the VM's profile, which a planned restart discards, and so sent the VM to the slow host.
 
 **Test.** `TestADrainThatIsAdmittedWithoutItsOnlyLiveDestinationWaitsForIt`, which failed without the fix.
+The review's script passes.

@@ -11,3 +11,4 @@
 **Cost.** One more write for each such VM.
 
 **Test.** `TestARestoreKeepsAnExternalVMThatReplacedAnotherAndWithdrawsTheOldRoute`, which failed without the fix. It replaces the first fix's test, which required that the later record be dropped.
+The review's script passes.

@@ -10,3 +10,4 @@ Asking the destination was only considered. QEMU announces a guest that has arri
 **Cost.** The next restart of such a group waits the whole 65 s. A leader that starts after the move does not know of the boot.
 
 **Test.** `TestAGuestThatMovesWhileItBootsIsBootingForAsLongAsAnyBootTakes`, which failed without the fix.
+The review's script passes.

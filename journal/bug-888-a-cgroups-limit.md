@@ -2,7 +2,7 @@
 
 **Fixed.** It was a lead of an independent review of the fixes.
 
-**How it showed.** By reading. A destination took a copy that fitted the machine's free memory, although the cgroup of its VMs had no room for it.
+**How it showed.** In a lab, a destination was in a cgroup of 1,100 MiB, and ran a VM of 800 MiB. With 8d6a4501 it took a copy of 512 MiB, and the kernel killed two processes. With the fix it refused the copy. Each was run once, with cgroups of version 1.
 
 **Cause.** It read only `MemAvailable`.
 

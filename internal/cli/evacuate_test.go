@@ -71,6 +71,7 @@ func TestAnEvacuationOwesABootUntilTheVMHasRun(t *testing.T) {
 			r.expect(0, "drain r0")
 			r.expect(0, "vm start db")
 			r.expect(0, "undrain r0")
+			r.expect(0, "vm create web --at r0h0") // so that the failed boot is not on db's home
 			r.setDead("r1h0", true)
 			r.unfitHosts.Store("r0h0", "the disk is locked")
 			r.unfitHosts.Store("r0h1", "the disk is locked")
@@ -89,13 +90,9 @@ func TestAnEvacuationTakesOverFromARestartWhoseSourceHasDied(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0 --memory 768MiB --disk /d")
 	r.obstacles.Store("db", "a device is passed through")
-	died := make(chan struct{})
-	r.onPowerButton.Store("db", func() {
-		r.setDead("r0h0", true)
-		close(died)
-	})
+	r.onPowerButton.Store("db", func() { r.setDead("r0h0", true) })
 	r.expect(0, "drain r0 --if-stuck restart --reason failing --detach")
-	<-died
+	r.await("the host has died", func() bool { _, err := listAgent{rig: r, host: "r0h0"}.held(); return err != nil })
 	r.expect(0, "host evacuate r0h0 --fenced", "with 1 VM")
 	r.awaitRunning("db", "r1h0")
 	r.wantBoots("db@r0h0 db@r1h0")

@@ -1,0 +1,13 @@
+# Bug 972: a repeated evacuation leaves off a VM that ran on the dead host
+
+**Fixed.** An independent review of the operator's tools found it.
+
+**How it showed.** An evacuation failed for a locked disk. After a refused `vm start` or a return, its repeat exited 0 with no VM.
+
+**Cause.** A boot was owed only while the VM's record kept its sequence, and both commands raise that.
+
+**Fix.** A refused boot and a reassignment carry the debt over to the new sequence. Owing the boot whatever the sequence was considered: a repeat could then boot a guest that had run since, and powered itself off.
+
+**Cost.** One read of the store for each of those. A leader that dies between the two writes still loses the debt.
+
+**Test.** `TestAnEvacuationOwesABootUntilTheVMHasRun`, which failed without the fix. The review's script passes.
