@@ -55,7 +55,7 @@ func vmStartCommand() *cobra.Command {
 		Use:   "start VM|GROUP...",
 		Short: "Boot VMs that are stopped or lost",
 		Long: `Start boots each VM on its own host, or on another if that one is cordoned, down or full.
-A guest also leaves a host that is on probation, if its disk allows.
+A guest also leaves a host that keeps failing, if its disk allows.
 It passes over hosts that cannot run the VM, unless that is the own host of a VM with a disk.
 A VM that already runs is left alone. A domain takes its definition along.
 

@@ -17,7 +17,7 @@ type Boot struct {
 	Only   []string // if there are any, the only hosts that it may go to
 	Avoid  []string // hosts that it may not go to
 
-	ClingsToHome bool // even if that is on probation
+	ClingsToHome bool // even if that keeps failing
 
 	ReservedOn string     // a host that keeps room for it already
 	Reserved   fleet.Spec // as much as this takes
@@ -44,13 +44,18 @@ func (s Site) Place(b Boot) (string, *Blocker) {
 func (s Site) compare(b *Boot, x, y *node) int {
 	return cmp.Or(
 		trueFirst(x.seemsToRun(&b.VM), y.seemsToRun(&b.VM)),
-		trueFirst(b.ClingsToHome && x.Name == b.Home, b.ClingsToHome && y.Name == b.Home),
+		trueFirst(b.staysOn(x), b.staysOn(y)),
 		cmp.Compare(x.Health, y.Health),
 		trueFirst(x.Name == b.Home, y.Name == b.Home),
 		trueFirst(!x.isLastResort(), !y.isLastResort()),
 		trueFirst(!s.p.spoilsHole(b.VM.Memory, x), !s.p.spoilsHole(b.VM.Memory, y)),
 		cmp.Compare(y.roomForMore(&b.VM), x.roomForMore(&b.VM)),
 	)
+}
+
+// staysOn forgives the VM's own host one failure, which is often why the VM has to be started.
+func (b *Boot) staysOn(n *node) bool {
+	return n.Name == b.Home && (b.ClingsToHome || n.Health < Failing)
 }
 
 // Park books one of some open hosts for a VM that is stopped, and may be started there later. That is the
