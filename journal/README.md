@@ -507,7 +507,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 537: `vm create --interface` takes the host's own uplink](bug-537-the-uplink-becomes-a-port.md) | Fixed. |
 | [Bug 538: upgrading an agent drops its guests' UDP and TCP](bug-538-an-upgrade-drops-offloaded-frames.md) | Fixed. |
 | [Bug 540: `vm reboot` leaves a VM stopped](bug-540-a-reboot-loses-its-room.md) | Fixed. |
-| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Narrowed. |
+| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed. |
 | [Bug 543: VMs go to an excluded rack, or to a cordoned host](bug-543-exclusions-and-cordons.md) | Fixed. |
 | [Bug 544: agents ignore `--ignore-spread` and `--spread=false`](bug-544-agents-ignore-waived-spread.md) | Fixed. |
 | [Bug 545: returns forget VMs in silence](bug-545-returns-forget-vms.md) | Fixed. |
@@ -605,10 +605,22 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
 | [Bug 813: a preallocated qcow2 image arrives sparse](bug-813-a-preallocated-qcow2-arrives-sparse.md) | Fixed. |
 | [Bug 814: a guest goes back to its source after it has run](bug-814-a-guest-goes-back-after-it-has-run.md) | Fixed. |
-| [Bug 815: a schedule restarts a VM whose destination is only away](bug-815-a-schedule-restarts-for-an-absent-host.md) | Open. |
+| [Bug 815: a schedule restarts a VM whose destination is only away](bug-815-a-schedule-restarts-for-an-absent-host.md) | Fixed. |
 | [Bug 816: a prepared drain moves a VM to a host whose MTU has fallen](bug-816-a-prepared-copy-behind-a-smaller-mtu.md) | Fixed. |
 | [Bug 817: a restore leaves the route of an external VM that was replaced](bug-817-an-orphan-route-after-a-restore.md) | Fixed. |
-| [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Open. |
+| [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Fixed. |
+| [Bug 880: a restore undoes a host's growth](bug-880-a-restore-undoes-growth.md) | Fixed. |
+| [Bug 881: a member that rejoins makes the store wait for one that left with it](bug-881-a-member-that-rejoins.md) | Fixed. |
+| [Bug 882: a canary that is declared down stops no rollout](bug-882-an-evacuated-canary.md) | Fixed. |
+| [Bug 883: a rollout gives up a drain that is restarting VMs](bug-883-restarts-are-no-progress.md) | Fixed. |
+| [Bug 884: a restored return reopens a rack that was drained again](bug-884-a-restored-return.md) | Fixed. |
+| [Bug 885: three orders overlook a reboot](bug-885-orders-during-a-reboot.md) | Fixed. |
+| [Bug 886: a plain drain counts on copies that break a spread](bug-886-copies-that-break-a-spread.md) | Fixed. |
+| [Bug 887: a passing fault of its source gets a VM restarted](bug-887-a-restart-for-a-passing-fault.md) | Fixed. |
+| [Bug 888: admission ignores the limit of a memory cgroup](bug-888-a-cgroups-limit.md) | Fixed. |
+| [Bug 972: a repeated evacuation leaves off a VM that ran on the dead host](bug-972-an-evacuation-forgets-a-vm.md) | Fixed. |
+| [Bug 973: a VM's own reservation blocks its evacuation](bug-973-a-restart-blocks-an-evacuation.md) | Fixed. |
+| [Bug 974: a drain of several places ignores a maintenance's exclusions](bug-974-exclusions-of-several-places.md) | Fixed. |
 | [Bug 960: a start parts a VM from a local disk that has never moved](bug-960-a-start-parts-a-vm-from-its-disk.md) | Fixed. |
 | [Bug 968: revoking the last controller ends the control plane](bug-968-revoking-the-last-controller.md) | Fixed. |
 | [Bug 969: a standby resets a watcher's stream](bug-969-a-watcher-at-a-standby.md) | Fixed. |

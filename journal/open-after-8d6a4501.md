@@ -10,10 +10,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | --- | --- | --- | --- |
 | [the rest of 512](bug-512-a-command-before-the-first-run.md) | 1 | A domain with a local disk loses its memory if its destination's libvirtd stops just after the commit, and its agent, keeper or QEMU dies then too. | Nothing proves that the guest never ran there. |
 | [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
-| [815](bug-815-a-schedule-restarts-for-an-absent-host.md) | 2 | A schedule restarts a VM whose only fast destination is away as its window opens. | Admission does not wait for the host. |
-| [818](bug-818-a-booting-vm-that-moves.md) | 2 | A spread group's next VM is restarted once the booting one has moved live. | Only the host that booted it says that it boots. |
-| [the rest of 804](bug-804-a-reboot-overfills-a-host.md) | 2 | By reading, enlarged domains that reboot at once can overfill their host. | The growth is not reserved. |
-| [the rest of 669](bug-817-an-orphan-route-after-a-restore.md) | 2 | A restore forgets a disconnected external VM that had replaced one of its name. | Nothing would withdraw the old one's route. |
 | [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
@@ -21,7 +17,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 542](bug-542-a-stopped-vm-cannot-start.md) | 3 | A drain gives a stopped VM to a host that cannot start it, if no host can. | The place must be emptied. |
 | [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | By design, the order outranks a later drain's hold. |
 | [the rest of 667](bug-667-a-restart-in-vain.md) | 3 | A dry run plans a restart that the drain then refuses, because the domain's disk cannot follow. | Only the restart itself checks the copy. |
-| [the rest of K73](bug-k73-a-restart-pauses-schedules.md) | 3 | A schedule stays paused after a restart of the store, if the leader changes before the store is proved intact. | Only the leader that paused it resumes it. |
 | [the rest of 558](bug-558-disks-that-pass-a-dry-run.md) | 3 | A dry run passes a domain's disk of several TiB, whose move then needs a larger `max_silence`. | It does not count the time to read the bitmap. |
 | [the rest of 563](bug-563-a-pause-is-understated.md) | 3 | By reading, a domain's pause is not reported if its keeper or libvirtd is frozen as it begins, and is then killed. | Nobody hears QEMU's event. |
 
@@ -31,9 +26,7 @@ Nobody has tried to fix these.
 
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
-| [the rest of 776](bug-776-a-restart-for-an-absent-host.md) | 2 | A drain that is ordered while a VM's only fast destination is away restarts the VM, if it has `--if-stuck restart`. The dry run says so. | Only a drain under way waits for the host. |
 | [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | By reading, a template leaves a clone whose share has been stalled ever since the clone was defined. | Its header has never been read. |
-| [the rest of K24](bug-k24-aborted-with-a-silent-source.md) | 3 | A move that never began stays `unknown` after its source is back. | `revise` needs an attempt's report. |
 | [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. | Only the source knows which files it sends. |
 | [the rest of 770](bug-770-routes-timed-under-the-race-detector.md) | 3 | A stall of the machine can fail the two tests that time routes. | They use the real clock. |
 
@@ -44,7 +37,6 @@ None of these loses a VM or its data.
 | Entry | What happens |
 | --- | --- |
 | [Runs on real hosts](runs-on-real-hosts.md) | A starved destination loses its prepared copies when its agent restarts. |
-| [Leads of domains and tools](leads-of-domains-and-tools.md) | A restore undoes a host's growth. An old `members.json` makes the store wait for a former member. |
 | [Leads on local disks](leads-on-local-disks.md) | A running domain is refused if its local disk is a pool's volume, or is only in its next boot's definition. A return is refused after a `blockcommit`. |
 
 ## Failures on an overloaded machine
@@ -62,7 +54,6 @@ These came while the gate shared its cores with other labs. Their causes are not
 - After a restart of the store, a host that is passed over may not be sent the route of a VM whose new host is silent.
 - A router's interface that has configured an IPv6 address by itself may be refused after its host reboots.
 - A firewall that rejects probes may make a dead host impossible to fence.
-- Admission ignores the limits of memory cgroups.
 - A drain may find no host for [a stopped guest with both a local disk and a large MTU](bug-805-refused-while-an-agent-restarts.md).
 - A rollout that repeats a job's id with other preferred or avoided places may be refused by `AddsTerms`.
 - The list of hosts that take pushed routes may be wrong if leaders alternate during a rotation of the authority.

@@ -37,7 +37,7 @@ var wrongAnswers = []struct {
 		{jobs + "job/job.go", opensAt, "j.Opens = started.Add(order.At.AsTime().Sub(started))"},
 	}},
 	{"a restore brings back a schedule", []rule{ruleWindow, ruleHolds}, []edit{
-		{jobs + "runner.go", "j.AwaitOperator(time.Now())", ""},
+		{jobs + "runner.go", "j.AwaitOperator(restartedAs, time.Now())", "_ = restartedAs"},
 	}},
 	{"a schedule keeps its old time", []rule{ruleWindow, ruleProgress}, []edit{
 		{jobs + "admitter.go", "reschedules = j.IsRescheduledBy(order)", "order = j.Order"},
