@@ -76,3 +76,18 @@ func TestAHostThatIsDeclaredDownHidesNoForgottenVM(t *testing.T) {
 	l.eventuallyRuns("host", "down", "r1h0", "--fenced")
 	l.eventuallyRuns("host", "check", "r1h0")
 }
+
+// Bugs 901 and 902.
+func TestAFenceGoesByWhoseFirewallRejectsItsProbes(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	l.createStandIn("db", "acme", "--at", "r0h1")
+	host := l.kill("r0h1")
+	l.eventuallyRuns("host", "down", "r0h1")
+	host.sh("nft 'add table ip own; add chain ip own in { type filter hook input priority 0; }; add rule ip own in ip protocol tcp reject with icmp admin-prohibited'")
+	l.expect(3, "vm start db --fenced", "r0h1 is not powered off: its kernel answers")
+
+	host.sh(silence)
+	neighbour := l.netOf(filepath.Join(l.dir, "nodes", "r0h0", "certs"))
+	l.shIn(neighbour, "nft 'add table ip other; add chain ip other out { type filter hook output priority 0; }; add rule ip other out tcp dport 7408 reject'")
+	l.ferry("host", "down", "r0h1", "--fenced")
+}

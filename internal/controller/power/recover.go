@@ -33,7 +33,7 @@ func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (
 		return &ferryv1.RecoverVMResponse{LostWrites: true}, d.Disks.GiveUpHost(ctx, req.LoseWrites)
 	}
 	if req.Fenced {
-		if err := d.proof.CheckFenceOf(ctx, req.Name); err != nil {
+		if err := d.proof.CheckFenceOfRecovery(ctx, req.Name); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package proof
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -25,10 +26,22 @@ func (p *Prover) CheckPoweredOff(ctx context.Context, names ...string) error {
 	return p.CheckNoKernelAnswers(ctx, hosts...)
 }
 
-// CheckFenceOf is for --fenced on a command that names VMs or groups. The flag then speaks of each silent
-// host that may be running one of them.
+// CheckFenceOf is for --fenced on a command that names VMs or groups. The flag then speaks of each host
+// that may be running one of them, and is silent or declared down.
 func (p *Prover) CheckFenceOf(ctx context.Context, names ...string) error {
-	var holders []string
+	return p.checkFence(ctx, names, "")
+}
+
+// CheckFenceOfRecovery is CheckFenceOf for a flag that also speaks of the destination of the VM's open move.
+func (p *Prover) CheckFenceOfRecovery(ctx context.Context, name string) error {
+	if vm, _ := p.Fleet.VM(name); vm.Move.UnderWay() {
+		return p.checkFence(ctx, []string{name}, vm.Move.To)
+	}
+	return p.CheckFenceOf(ctx, name)
+}
+
+func (p *Prover) checkFence(ctx context.Context, names []string, destination string) error {
+	held := map[string][]string{} // by host
 	mayRunAnywhere := false
 	for _, name := range names {
 		vms, _ := p.Fleet.VMsNamed([]string{name})                 // the command itself reports a name that it cannot use
@@ -37,13 +50,30 @@ func (p *Prover) CheckFenceOf(ctx context.Context, names ...string) error {
 		}
 		for _, vm := range vms {
 			_, mayAlsoRun := p.Fleet.MayAlsoRun(vm)
-			holders, mayRunAnywhere = append(holders, inventory.Holders(vm)...), mayRunAnywhere || mayAlsoRun
+			mayRunAnywhere = mayRunAnywhere || mayAlsoRun
+			for _, host := range inventory.Holders(vm) {
+				held[host] = append(held[host], vm.Name)
+			}
 		}
 	}
-	p.Fleet.Ask(ctx, holders...)
-	return p.CheckNoKernelAnswers(ctx, p.Fleet.HostsWhere(func(h *inventory.Host) bool {
-		return h.HasAgent() && !h.Report.Answered() && (slices.Contains(holders, h.Name) || mayRunAnywhere && !h.Vouched)
-	})...)
+	p.Fleet.Ask(ctx, slices.Sorted(maps.Keys(held))...)
+	var silent []inventory.Host
+	for _, h := range p.Fleet.HostsWhere(func(h *inventory.Host) bool {
+		return h.HasAgent() && (held[h.Name] != nil || mayRunAnywhere && !h.Vouched)
+	}) {
+		hasCopy := slices.ContainsFunc(held[h.Name], func(vm string) bool { return h.Report.CopyOf(vm) != nil })
+		if !h.Report.Answered() {
+			silent = append(silent, h)
+			continue
+		}
+		// If one of these missed its next poll, the command would take it for powered off.
+		if hasCopy && h.Name == destination {
+			return outcome.Refusef("%s holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, names[0])
+		} else if h.Down && (hasCopy || mayRunAnywhere && !h.Vouched) {
+			return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry host up %[1]s", h.Name)
+		}
+	}
+	return p.CheckNoKernelAnswers(ctx, silent...)
 }
 
 // CheckNoKernelAnswers fails if a machine answers at the address of any of these hosts.
