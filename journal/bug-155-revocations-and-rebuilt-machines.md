@@ -1,6 +1,6 @@
 # Bug 155: rebuilt control machines forget revocations
 
-**State:** open in one case, which has a marked test: the first operator, and no backup.
+**State:** open in one case, which has a marked test: the first operator, no backup, and a rebuild within a week of `ferry init`.
 
 **How it showed.** An independent tester made a backup, revoked an operator and two hosts, and rebuilt all control machines from `cluster/` and that backup. The revoked operator then stopped a VM, and a revoked host was given one.
 A host that joined again got a certificate which the other hosts refused.
@@ -32,7 +32,11 @@ and `ferry reissue` gives a certificate that is newer than the machines. A thief
 as in a first installation from that directory. A first installation must admit the operator that `ferry init` made, since only that operator can make the first host's token. So the rebuilt machines admit
 that certificate too, revoked or not, and any that an earlier release issued without the mark. They must also admit hosts, which are all that can bring the revocations back. [The threat model](../docs/threat-model.md) states this.
 
-**The fix left to try.** That holds only while a first installation looks like a rebuild. If it needed `ferry reissue`, which takes the authority's key, older certificates could always be refused. That adds a step to every installation, and has not been attempted.
+**The last attempt.** One thing does differ: the date. Machines that first start over a week after a certificate was issued no longer exempt it (`TestMachinesThatAreRebuiltLongAfterInitDoNotTakeItsOperatorOnTrust`, which failed without that).
+An installation that late needs `ferry reissue`, as its refusal says. This also shuts out earlier releases' certificates, a week after their last renewal.
+
+The first week stays open. Closing it means that every installation begins with `ferry reissue`, so the previous release's installation guide would fail at `ferry token`.
+The command cannot take that step by itself, because the guide has `cluster/` locked away by then.
 
 **Cost.** The list has the new field `revoked`, and each revocation sends it to every host. An intruder's false revocations must now be deleted from the hosts' lists too, as the runbook says.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -134,6 +136,21 @@ func TestARevocationHoldsBeforeAnyHostHasReportedToRebuiltMachines(t *testing.T)
 				t.Error("the revoked operator is admitted once a host has reported")
 			}
 		})
+	}
+}
+
+func TestMachinesThatAreRebuiltLongAfterInitDoNotTakeItsOperatorOnTrust(t *testing.T) {
+	t.Parallel()
+	for days, admitted := range map[int]bool{6: true, 8: false} {
+		store := storetest.Start(t)
+		first := store.Client(pki.Operator, "admin")
+		store.Stop()
+		firstStart := time.Now().AddDate(0, 0, days).Format(time.RFC3339)
+		must.Do(t, os.WriteFile(filepath.Join(store.CertsDir(), "uninformed-since"), []byte(firstStart), 0o600))
+		store.Wipe()
+		if _, err := first.Incarnation(t.Context()); (err == nil) != admitted {
+			t.Errorf("%d days after ferry init, its operator gets: %v", days, err)
+		}
 	}
 }
 

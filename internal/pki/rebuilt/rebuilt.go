@@ -6,8 +6,8 @@
 // every operator or viewer whose certificate is older than the daemon's first start.
 //
 // The certificates that `ferry init` made are exempt, because a new installation has no others. The
-// exemption ends if the store is known to have been wiped or restored. See
-// journal/bug-155-revocations-and-rebuilt-machines.md.
+// exemption ends if the store is known to have been wiped or restored, or if the daemon first started
+// long after they were made. See journal/bug-155-revocations-and-rebuilt-machines.md.
 package rebuilt
 
 import (
@@ -42,6 +42,9 @@ const (
 	patience      = 5 * time.Second
 	checkInterval = 250 * time.Millisecond
 )
+
+// installWithin is how long after `ferry init` a daemon's first start may be a new installation's. It is a guess.
+const installWithin = 7 * 24 * time.Hour
 
 // A Read reads records of the ledger at one instant.
 type Read func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error)
@@ -127,7 +130,7 @@ func (g *Gate) check(r *http.Request) error {
 		if err != nil {
 			return connect.NewError(connect.CodeUnavailable, err)
 		}
-		if heard || !hadPast && !caller.Enrolled {
+		if heard || !hadPast && !caller.Enrolled && g.since.Sub(caller.Issued) < installWithin {
 			break
 		}
 		if time.Now().After(until) || !wait.For(r.Context(), checkInterval) {
