@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 
@@ -174,7 +175,9 @@ func storeBackupCommand() *cobra.Command {
 }
 
 func storeRestoreCommand() *cobra.Command {
-	return onMember(&cobra.Command{
+	var authority string
+	var loseDefinitions bool
+	cmd := onMember(&cobra.Command{
 		Use:   "restore FILE",
 		Short: "Restore a backup to this member's disk",
 		Long: `To restore a backup:
@@ -189,6 +192,9 @@ runs twice, however old the backup is.
 The store waits for all its members. Start the restored one within an hour: after that,
 the backup no longer overrules records that were written later.
 
+Domains' definitions are encrypted. They open with this member's key, if it had that key at
+the backup, or with the authority's, which a controller on this machine has.
+
 WARNING: Cordons and deletions made after the backup may be forgotten, and every open
 token ends. Revocations stay.`,
 		Args: cobra.ExactArgs(1),
@@ -197,8 +203,16 @@ token ends. Revocations stay.`,
 		if err != nil {
 			return badInput(err)
 		}
-		records, err := ledger.ParseBackup(file, s.id)
-		if err != nil {
+		keys, err := pki.LoadAuthorityKeys(cmp.Or(authority, install.CertsDir(filepath.Dir(filepath.Clean(s.config.Certs)), pki.Controller)))
+		if err != nil && authority != "" {
+			return badInput(err)
+		}
+		records, err := ledger.ParseBackup(file, s.id, keys...)
+		if sealed := errors.Is(err, ledger.ErrSealed); sealed && !loseDefinitions {
+			return badInput(fmt.Errorf(`read %s: %w; nothing was restored
+  try: --authority DIR, with a copy of a controller's /etc/ferry/controller, or any directory that has the %s of the backup's time
+  If that key is lost, --lose-definitions restores all else.`, args[0], err, pki.AuthorityKeyFile))
+		} else if err != nil && !sealed {
 			return badInput(fmt.Errorf("read %s: %w", args[0], err))
 		}
 		if err := store.Restore(ctx, s.id, s.config, records); err != nil {
@@ -208,4 +222,7 @@ token ends. Revocations stay.`,
 			fmt.Fprintf(w, "restored %d records; start every member\n", len(records))
 		})
 	})
+	cmd.Flags().StringVar(&authority, "authority", "", "a `directory` with the authority's key (default: that of this machine's controller)")
+	cmd.Flags().BoolVar(&loseDefinitions, "lose-definitions", false, "if no key opens the domains' definitions, restore without them")
+	return cmd
 }

@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -17,9 +19,11 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// A backup is a ReadResponse with every record, in gzip, whose checksum covers it.
+// A backup is a ReadResponse with every record, in gzip, whose checksum covers it. The header's extra
+// field has the seals of its key.
 const (
-	backupName = "ferry-ledger-1"
+	backupName      = "ferry-ledger-2"
+	plainBackupName = "ferry-ledger-1" // has nothing encrypted
 
 	recordsField  = 3                          // of a ReadResponse
 	maxFieldBytes = 4 * ledgerv1.MaxWriteBytes // more than any record
@@ -31,18 +35,26 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(all.Records), c.pack(w, backupName, all)
+	key, err := c.newBackupKey(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return len(all.Records), c.pack(w, backupName, key, all)
 }
 
-// pack writes records as one gzip stream. If that has a name, it names the cluster too.
-func (c *Client) pack(w io.Writer, name string, records *ledgerv1.ReadResponse) error {
+// pack writes records as one gzip stream. If that has a name, it names the cluster too. It leaves
+// the records encrypted.
+func (c *Client) pack(w io.Writer, name string, key backupKey, records *ledgerv1.ReadResponse) error {
+	if err := key.encrypt(records.Records); err != nil {
+		return err
+	}
 	body, err := proto.Marshal(records)
 	if err != nil {
 		return err
 	}
 	zip, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // which is a valid level
 	if name != "" {
-		zip.Name, zip.Comment = name, clusterOf(c.id)
+		zip.Name, zip.Comment, zip.Extra = name, clusterOf(c.id), key.seals
 	}
 	_, err = zip.Write(body)
 	return errors.Join(err, zip.Close())
@@ -50,20 +62,29 @@ func (c *Client) pack(w io.Writer, name string, records *ledgerv1.ReadResponse) 
 
 func clusterOf(id *pki.Identity) string { return fmt.Sprintf("%x", id.Cluster()) }
 
-// ParseBackup reads what Backup or KeepBackups wrote in the cluster to which id belongs.
-func ParseBackup(file []byte, id *pki.Identity) ([]*ledgerv1.Record, error) {
+// ParseBackup reads what Backup or KeepBackups wrote in the cluster to which id belongs. If neither
+// its key nor the others open the definitions, it returns all other records, and ErrSealed.
+func ParseBackup(file []byte, id *pki.Identity, keys ...crypto.PrivateKey) ([]*ledgerv1.Record, error) {
 	zip, err := gzip.NewReader(bytes.NewReader(file))
-	if err != nil || zip.Name != backupName && zip.Name != continuousName {
+	if err != nil || !slices.Contains([]string{backupName, continuousName, plainBackupName, plainContinuousName}, zip.Name) {
 		return nil, errors.New("the file is not a backup that `ferry store backup` made")
 	}
 	if zip.Comment != "" && zip.Comment != clusterOf(id) { // older backups do not name their cluster
 		return nil, errors.New("the file is a backup of another cluster, which has another certificate authority; nothing was restored")
 	}
 	var records []*ledgerv1.Record
-	if zip.Name == continuousName {
+	header := zip.Header
+	if header.Name == continuousName || header.Name == plainContinuousName {
 		records, err = readContinuous(file)
 	} else {
 		records, err = readRecords(bufio.NewReader(zip))
+	}
+	if err == nil && (header.Name == backupName || header.Name == continuousName) && slices.ContainsFunc(records, isSecret) {
+		secret := id.Unseal(header.Extra, keys)
+		if secret == nil {
+			return slices.DeleteFunc(records, isSecret), ErrSealed
+		}
+		err = decrypt(records, secret)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %w; use an earlier one", err)

@@ -25,8 +25,9 @@ import (
 // A continuous backup is a backup, followed by one gzip stream for each second's changes. Every
 // stream ends with a whole write, so the file up to the end of any stream is the ledger at one instant.
 const (
-	continuousName   = "ferry-ledger-log-1"
-	continuousSuffix = ".backup"
+	continuousName      = "ferry-ledger-log-2"
+	plainContinuousName = "ferry-ledger-log-1" // has nothing encrypted
+	continuousSuffix    = ".backup"
 )
 
 // All of these are guesses.
@@ -72,8 +73,12 @@ func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(contex
 	}
 	w := &watch{prefixes: []string{""}, incarnation: all.Incarnation, revision: all.Revision}
 	path := filepath.Join(dir, all.Incarnation+continuousSuffix)
+	key, err := c.newBackupKey(ctx)
+	if err := cmp.Or(err, ctx.Err()); err != nil { // or no member could open the file
+		return err
+	}
 	var packed bytes.Buffer
-	if err := cmp.Or(c.pack(&packed, continuousName, all), durable.MkdirAll(dir, 0o700)); err != nil {
+	if err := cmp.Or(c.pack(&packed, continuousName, key, all), durable.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
 	room := rewriteAtGrowth*packed.Len() + rewriteAtBytes
@@ -87,12 +92,12 @@ func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(contex
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.appendChanges(ctx, w, file, room), file.Close())
+	return errors.Join(c.appendChanges(ctx, w, file, key, room), file.Close())
 }
 
 // appendChanges appends the watch's changes to the file, until the watch ends or the file has grown
 // by room bytes.
-func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, room int) error {
+func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key backupKey, room int) error {
 	ctx, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -118,7 +123,7 @@ func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, roo
 			continue
 		}
 		var packed bytes.Buffer
-		if err := c.pack(&packed, "", changes); err != nil {
+		if err := c.pack(&packed, "", key, changes); err != nil {
 			return err
 		}
 		n, err := file.Write(packed.Bytes())

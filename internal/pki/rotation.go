@@ -153,6 +153,9 @@ func (a *Authority) TakeOver(dir string) error {
 	if !slices.ContainsFunc(id.authorities, a.cert.Equal) {
 		return fmt.Errorf("%s does not trust %s; run `ferry authority trust` on every machine first", id.Peer, a.Name())
 	}
+	if err := keepAsFormer(dir); err != nil {
+		return err
+	}
 	if err := a.replace(dir, id.cert.Load().Leaf); err != nil {
 		return err
 	}

@@ -99,8 +99,6 @@ func TestADeadHostKeepsNoDrainedPlaceUnsafe(t *testing.T) {
 
 func TestABackupShowsNoSecretOfADomain(t *testing.T) {
 	onStage(t, nil, func(t *testing.T, s *stage) {
-		bug := knownbug.Expect(t, 852, "^the backup shows the password")
-		defer bug.End()
 		const password = "opensesame"
 		s.must(s.ledger.PutDocument(t.Context(), ledgerv1.DefinitionPrefix+"db", []byte("<graphics type='vnc' passwd='"+password+"'/>")))
 		var backup bytes.Buffer
@@ -110,7 +108,7 @@ func TestABackupShowsNoSecretOfADomain(t *testing.T) {
 			readable = must.Get(io.ReadAll(zip))
 		}
 		if bytes.Contains(readable, []byte(password)) {
-			bug.Error("the backup shows the password to a reader without any key")
+			t.Error("the backup shows the password to a reader without any key")
 		}
 	})
 }
