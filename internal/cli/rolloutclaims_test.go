@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -80,4 +81,35 @@ func TestAnEarlierRolloutDoesNotKeepThePresentOneFromBeingPutBack(t *testing.T) 
 		t.Errorf("the first rollout is %s, and the second %s", first.Stage, restored.Stage)
 	}
 	r.expect(0, "host list r1", "cordoned")
+}
+
+// Bug 850. Only the hosts remember the claim.
+func TestARestoreOnNewMachinesRepeatsNoCommand(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t), t.Context()
+	api := r.api(pki.Operator)
+	order := &ferryv1.RolloutOrder{Id: "night", Racks: []string{"r0h1", "r1h0"}, Command: "patch", NoReboot: true}
+	must.Get(api.SubmitRollout(ctx, &ferryv1.SubmitRolloutRequest{Order: order}))
+	claim := func(rack string) bool {
+		_, err := api.ClaimRack(ctx, &ferryv1.ClaimRackRequest{Id: "night", Rack: rack, Claim: rack})
+		return err == nil
+	}
+	backup := r.backUp()
+	for _, rack := range order.Racks {
+		r.await(rack+" is claimed", func() bool { return claim(rack) })
+		must.Get(api.ReleaseRack(ctx, &ferryv1.ReleaseRackRequest{Id: "night", Rack: rack, Claim: rack, Result: ferryv1.CommandSucceeded}))
+		r.await(rack+" is done", func() bool { return r.stageInRollout("night", rack) == ferryv1.RackDone })
+	}
+	r.stopController()
+	r.store.Restore(backup)
+	must.Do(t, os.Remove(r.disk))
+	r.startController()
+	r.await("the rollout has ended", func() bool {
+		r.run("resume night")
+		if slices.ContainsFunc(order.Racks, claim) {
+			t.Fatal("a command is granted again")
+		}
+		got, _ := api.GetRollout(ctx, &ferryv1.GetRolloutRequest{Id: "night"}) // which fails until the controller leads
+		return got != nil && got.Rollout.Over()
+	})
 }

@@ -26,7 +26,7 @@ import (
 //
 // So under each new incarnation of the store, the leader takes a census of all hosts' labels. A
 // local disk whose VM's record is from an earlier incarnation is used only once every host has been
-// counted, or an operator has given that host up.
+// counted, or an operator has given that host up. A restart that every controller has outlived needs no census.
 
 const censusPrefix = "disk-census/"
 
@@ -162,7 +162,7 @@ func (m *Mover) save(ctx context.Context, entries map[string]entry) error {
 // CheckIsNewest fails if host has the VM's local disks, and another host may have a newer copy.
 // Call it before renewing a record from an earlier incarnation of the store.
 func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) error {
-	if vm.DisksID() == "" || vm.Incarnation == m.Fleet.Incarnation() {
+	if vm.DisksID() == "" || vm.Incarnation == m.Fleet.Incarnation() || m.Fleet.IsRemembered(vm) {
 		return nil
 	}
 	here, err := m.inspect(ctx, vm, host)

@@ -109,6 +109,14 @@ func (inv *Inventory) Recovery() recovery.State {
 // StoreHasEverForgotten reports whether the store is known to have been wiped or restored.
 func (inv *Inventory) StoreHasEverForgotten() bool { return inv.Recovery().EverForgot() }
 
+// IsRemembered reports whether the controllers have seen that a record from an earlier incarnation is still the VM's latest.
+func (inv *Inventory) IsRemembered(vm fleet.VM) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	f, known := inv.history.formers[vm.Name]
+	return known && f.BearsOut(vm) && inv.history.OnlyRestartedSince(vm.Incarnation)
+}
+
 // needsEveryReport reports whether the VM may be moved only once every host has vouched.
 func (inv *Inventory) needsEveryReport(vm fleet.VM) bool {
 	f, known := inv.history.formers[vm.Name]

@@ -8,9 +8,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/diskmove"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // A diskHolder is an agent that no disk has ever moved to or from.
@@ -27,28 +28,46 @@ func (diskHolder) ListDisks(context.Context, *connect.Request[agentv1.ListDisksR
 	return connect.NewResponse(&agentv1.ListDisksResponse{}), nil
 }
 
+// Bug 853.
 func TestARestartOfTheStoreAloneHoldsUpNoLocalDisk(t *testing.T) {
 	for name, away := range map[string]bool{"every host answers": false, "another host is away": true} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
-				var judge testing.TB = t
-				if away {
-					bug := knownbug.Expect(t, 853, "moved to r2h0, which has not answered")
-					defer bug.End()
-					judge = bug
-				}
 				s.with(func() { s.dead["r2h0"], s.copies = away, nil })
 				s.edit("a", func(vm *fleet.VM) {
 					vm.Stopped, vm.Hypervisor, vm.Guest = true, fleet.QEMU, fleet.Guest{Disk: localDisk, DiskID: "own"}
 				})
-				mover := &diskmove.Mover{Ledger: s.ledger, Fleet: s.watchThrough(func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
-					return diskHolder{agent, host == "r0h0"}
-				})}
+				startController := func(ctx context.Context) *diskmove.Mover {
+					hosts := s.watchThrough(func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
+						return diskHolder{agent, host == "r0h0"}
+					})
+					go backup.New("controller", s.ledger, hosts).Run(ctx)
+					time.Sleep(time.Second)
+					return &diskmove.Mover{Ledger: s.ledger, Fleet: hosts}
+				}
+				check := func(mover *diskmove.Mover) error {
+					time.Sleep(time.Minute)
+					return mover.CheckIsNewest(t.Context(), s.record("a"), "r0h0")
+				}
+				running, stopController := context.WithCancel(t.Context())
+				mover := startController(running)
 				s.depose()
+				for range 2 {
+					s.store.restart()
+					if err := check(mover); err != nil {
+						t.Errorf("the disk may not be used: %v", err)
+					}
+				}
+
+				stopController() // whose drive may now be restored too, which no later restart may hide
 				s.store.restart()
-				time.Sleep(time.Minute)
-				if err := mover.CheckIsNewest(t.Context(), s.record("a"), "r0h0"); err != nil {
-					judge.Errorf("the disk may not be used: %v", err)
+				mover = startController(t.Context())
+				s.must(backup.New("controller", s.ledger, mover.Fleet).Note(t.Context(), (*recovery.State).Recover))
+				for range 2 {
+					if err := check(mover); (err != nil) != away {
+						t.Errorf("after a restart of the controller too, the check gives: %v", err)
+					}
+					s.store.restart()
 				}
 			})
 		})

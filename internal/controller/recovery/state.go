@@ -51,6 +51,10 @@ type State struct {
 	// Unbroken lists the earlier incarnations since the last one that forgot, and that one too.
 	Unbroken []string `json:"unbroken,omitempty"`
 
+	// Outlived lists the last incarnation, and each earlier one since which every controller has kept
+	// running and no write has been lost.
+	Outlived []string `json:"outlived,omitempty"`
+
 	// Remembered is the highest count that a controller or a host has brought into this incarnation.
 	Remembered int64 `json:"remembered,omitzero"`
 
@@ -104,6 +108,8 @@ type State struct {
 	// Overruled names the hosts that an operator has removed, or given a new address, under this
 	// incarnation. What a checkpoint says of them is out of date.
 	Overruled []string `json:"overruled,omitempty"`
+
+	Commands Commands `json:"commands,omitzero"`
 }
 
 // A Checkpoint is the part of a State that is kept outside the store.
@@ -117,12 +123,13 @@ type Checkpoint struct {
 	LastDeletion int64   `json:"last_deletion,omitzero"`
 	Interim      Interim `json:"interim,omitzero"`
 
-	Vacated []netip.Addr `json:"vacated,omitempty"`
+	Vacated  []netip.Addr `json:"vacated,omitempty"`
+	Commands Commands     `json:"commands,omitzero"`
 }
 
 // Checkpoint returns what to keep of the State, with the hosts that have agents.
 func (s State) Checkpoint(hosts []fleet.Host) Checkpoint {
-	return Checkpoint{s.Edition, s.Count, s.Moves, hosts, s.Reserved, s.LastDeletion, s.Interim, s.Vacated}
+	return Checkpoint{s.Edition, s.Count, s.Moves, hosts, s.Reserved, s.LastDeletion, s.Interim, s.Vacated, s.Commands}
 }
 
 // Recovering reports whether a VM may be running whose name, addresses or disk the ledger lacks.
@@ -132,8 +139,17 @@ func (s State) Recovering() bool { return !s.Confirmed || s.Short }
 // store to have had. The heralds must have been heard, unless every controller has kept running and
 // so cannot have lost a checkpoint.
 func (s State) SeemsIntact() bool {
-	outlived := len(s.Controllers) > 0 && s.AllRecall(s.Recalled[s.Controllers[0]].Digest)
-	return s.CountFound > 0 && !s.Forgot && !s.Recovering() && (s.Heard || outlived)
+	return s.CountFound > 0 && !s.Forgot && !s.Recovering() && (s.Heard || s.allKeptRunning())
+}
+
+func (s State) allKeptRunning() bool {
+	return len(s.Controllers) > 0 && s.AllRecall(s.Recalled[s.Controllers[0]].Digest)
+}
+
+// OnlyRestartedSince reports whether the controllers' memories show that the store has lost nothing since
+// that incarnation. Unlike checkpoints, those cannot have been restored with it.
+func (s State) OnlyRestartedSince(incarnation string) bool {
+	return s.SeemsIntact() && s.allKeptRunning() && slices.Contains(s.Outlived, incarnation)
 }
 
 // EverForgot reports whether the store is known to have been wiped or restored, at any time.
@@ -199,9 +215,13 @@ func (s *State) Begin(incarnation string, restored bool, now time.Time) {
 	} else if s.ForgotEarlier {
 		unbroken = append([]string{s.Incarnation}, s.Unbroken[:min(len(s.Unbroken), maxUnbroken-1)]...)
 	}
+	outlived := []string{s.Incarnation}
+	if s.SeemsIntact() && s.allKeptRunning() {
+		outlived = append(outlived, s.Outlived[:min(len(s.Outlived), maxUnbroken-1)]...)
+	}
 	*s = State{
 		Incarnation: incarnation, Count: s.Count, CountFound: s.Count, Moves: s.Moves, MovesFound: s.Moves,
-		Missing: s.Missing, Vacated: s.Vacated, Controllers: s.Controllers,
+		Missing: s.Missing, Vacated: s.Vacated, Controllers: s.Controllers, Outlived: outlived, Commands: s.Commands,
 		Edition: s.Edition, EditionDigest: s.EditionDigest, EditionSince: s.EditionSince,
 		Reserved: s.Reserved, ReservedBefore: s.Reserved, Permitted: s.Permitted,
 		LastDeletion: s.LastDeletion, DeletionBefore: s.LastDeletion, Interim: s.Interim,
@@ -244,6 +264,9 @@ func (s *State) inherit(c Checkpoint) {
 	s.Reserved, s.ReservedBefore = max(s.Reserved, c.Reserved), max(s.ReservedBefore, c.Reserved)
 	s.noteEarlierDeletions(c.LastDeletion, c.Interim)
 	s.Vacate(c.Vacated...)
+	if c.Commands.Rollout >= s.Commands.Rollout {
+		s.Commands.Note(c.Commands.Rollout, c.Commands.Racks...)
+	}
 }
 
 // noteLoss records that the store has lost writes which a checkpoint with the given count covered.

@@ -10,6 +10,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -19,6 +20,11 @@ const maxClaimBytes = 64
 func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (*ferryv1.ClaimRackResponse, error) {
 	if req.Claim == "" || len(req.Claim) > maxClaimBytes {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "a claim is a random text of up to %d bytes", maxClaimBytes)
+	}
+	if !r.Fleet.Recovery().Heard { // the hosts may know of commands that the store has forgotten
+		if err := r.Checkpoints.HearHeralds(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var drain string // a rack that is drained again during the check may have been open meanwhile
 	var needsCheck bool
@@ -45,6 +51,7 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 		blockers = r.check(ctx, req.Rack)
 	}
 	granted := &ferryv1.ClaimRackResponse{}
+	var leaveTrace func(*recovery.State)
 	err := r.change(ctx, func() (err error) {
 		if err := mayClaim(); err != nil {
 			return err
@@ -52,8 +59,14 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 		if granted.Hosts, err = r.current.Claim(req.Rack, req.Claim, blockers, r.view(), r.now()); err != nil {
 			return outcome.Refusef("%v", err)
 		}
+		if ordered := r.current.Started.AsTime().UnixMicro(); !r.current.Order.ExpectsReboots() {
+			leaveTrace = func(s *recovery.State) { s.Commands.Note(ordered, req.Rack) }
+		}
 		return nil
 	})
+	if err == nil && leaveTrace != nil {
+		err = r.Checkpoints.Take(ctx, leaveTrace)
+	}
 	return granted, err
 }
 

@@ -15,6 +15,7 @@ import (
 func (r *Roller) view() *rollout.View {
 	v := &rollout.View{
 		Jobs: map[string]*ferryv1.Job{}, Submitting: map[string]bool{}, Incarnation: r.Fleet.Incarnation(), Intact: r.Fleet.IsIntact(), Guests: r.guests,
+		Commands: r.Fleet.Recovery().Commands,
 	}
 	for t := range r.underWay {
 		if t.kind == rollout.Submit {

@@ -45,7 +45,7 @@ func (s *State) MayClaim(name, claim string, v *View, now time.Time) error {
 		return fmt.Errorf("rollout %s starts no commands now", s.Order.Id)
 	case rack.Stage != ferryv1.RackSafe && !repeated:
 		return fmt.Errorf("%s is %s, and not waiting for its command", name, rack.Stage)
-	case rack.Doubted && s.showsMaintenance(rack):
+	case rack.Doubted && s.showsMaintenance(rack), s.hasForgottenCommand(rack):
 		return fmt.Errorf("%s may have had its command already", name)
 	case !own:
 		return fmt.Errorf("rollout %s no longer holds %s", s.Order.Id, name)

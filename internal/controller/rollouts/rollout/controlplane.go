@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -17,9 +18,12 @@ func (s *State) HoldsControlPlane(name string, v *View) bool {
 }
 
 func (s *State) holdsControlPlane(rack *ferryv1.RolloutRack) bool {
-	named := s.Order.ControlPlane
-	return slices.ContainsFunc(s.view.hostsOf(rack.Name), func(h *Host) bool {
-		return slices.Contains(named, h.Rack) || slices.Contains(named, h.Name) || slices.Contains(named, h.Addr.String())
+	return slices.ContainsFunc(s.Order.ControlPlane, func(named string) bool {
+		place := s.view.placeOf(named)
+		if place != named && s.view.host(place) == nil { // a machine of its own, which no single host's turn touches
+			return place == rack.Name
+		}
+		return slices.ContainsFunc(s.view.hostsOf(rack.Name), func(h *Host) bool { return h.Named(place) })
 	})
 }
 
@@ -48,16 +52,39 @@ func (s *State) findRiskToControlPlane(rack *ferryv1.RolloutRack, except func() 
 	return nil
 }
 
-// placeOf turns a host's address into its name, and leaves anything else as it is.
+// placeOf turns an address into the name of its host or rack, and leaves anything else as it is.
 func (v *View) placeOf(named string) string {
-	if addr, err := netip.ParseAddr(named); err == nil {
-		for i := range v.Hosts {
-			if v.Hosts[i].Addr == addr {
-				return v.Hosts[i].Name
-			}
+	addr, err := netip.ParseAddr(named)
+	if err != nil {
+		return named
+	}
+	if v.places == nil {
+		v.places = map[netip.Addr]string{}
+	}
+	if _, known := v.places[addr]; !known {
+		v.places[addr] = v.placeAt(addr)
+	}
+	return cmp.Or(v.places[addr], named)
+}
+
+// placeAt names the host that has an address, or else the only rack with hosts in its subnet, if there is one.
+func (v *View) placeAt(addr netip.Addr) string {
+	widest, _ := addr.Prefix(widestRackSubnet) // which any valid address has
+	var near []*Host
+	for i := range v.Hosts {
+		if h := &v.Hosts[i]; h.Addr == addr {
+			return h.Name
+		} else if widest.Contains(h.Addr) {
+			near = append(near, h)
 		}
 	}
-	return named
+	for bits := widestRackSubnet; bits <= narrowestRackSubnet; bits++ {
+		near = slices.DeleteFunc(near, func(h *Host) bool { return !netip.PrefixFrom(addr, bits).Contains(h.Addr) })
+		if len(near) > 0 && !slices.ContainsFunc(near, func(h *Host) bool { return h.Rack != near[0].Rack }) {
+			return near[0].Rack
+		}
+	}
+	return ""
 }
 
 // mayBeOff reports whether every host of a place is silent, or may lose power at any moment. A cordon of one

@@ -1,33 +1,12 @@
 package rollout
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
-
-func TestARestoreRepeatsNoCommandThatHasLeftNoTrace(t *testing.T) {
-	bug := knownbug.Expect(t, 850, `^the command ran twice for r0`)
-	defer bug.End()
-	w := newWorld(t, 3, 2)
-	w.command = func(string) string { return ferryv1.CommandSucceeded }
-	backup := proto.CloneOf(w.start(&order{NoReboot: true}).Rollout)
-	w.reachRack("r0", ferryv1.RackDone)
-	w.v.Incarnation = "second"
-	w.lead(backup)
-	w.pass(time.Hour)
-	w.expect("after the restore", []any{w.Stage, w.ran}, "[paused [r0]]")
-	w.steer(ferryv1.SteerResume)
-	w.until("the rollout ends or stops", func() bool { return w.Over() || w.Stage == ferryv1.RolloutStopped })
-	if slices.Contains(w.ran[1:], "r0") {
-		bug.Errorf("the command ran twice for r0: %v", w.ran)
-	}
-}
 
 // The controller adds the control machines' addresses to each order. These two are no hosts, and stand in r1 and r2.
 func TestNoTwoRacksAreClosedAtOnceThatMayHoldControlMachines(t *testing.T) {
@@ -45,4 +24,18 @@ func TestNoTwoRacksAreClosedAtOnceThatMayHoldControlMachines(t *testing.T) {
 		}
 		return w.Over()
 	})
+}
+
+func TestAControlMachineIsFoundByItsRacksSubnet(t *testing.T) {
+	w, most := newWorld(t, 8, 2), 0
+	for i := range w.v.Hosts {
+		w.v.Hosts[i].Addr = netip.AddrFrom4([4]byte{10, 0, byte(i / 2), byte(1 + i%2)})
+	}
+	w.start(&order{AtOnce: 3, ControlPlane: []string{"10.0.1.200", "10.0.2.200", "10.0.99.1"}}).until("the end", func() bool {
+		if most = max(most, len(w.closed())); slices.Contains(w.closed(), "r1") && slices.Contains(w.closed(), "r2") {
+			t.Fatal("r1 and r2 are closed at once")
+		}
+		return w.Over()
+	})
+	w.expect("the most racks at once, and the commands", []int{most, len(w.ran)}, "[3 8]")
 }

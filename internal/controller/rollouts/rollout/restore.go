@@ -74,6 +74,15 @@ func (s *State) followHosts(rack *ferryv1.RolloutRack) {
 		s.enter(rack, ferryv1.RackReturning, "")
 		return
 	}
+	if s.hasForgottenCommand(rack) {
+		if held, _ := s.holdOn(rack); held || s.view.isLive(rack.Job) {
+			rack.Doubted = false // an operator decides
+			s.enter(rack, ferryv1.RackFailed, mayHaveBeenClaimed)
+		} else {
+			s.enter(rack, ferryv1.RackLeftOut, "its command was started, and the store has forgotten how that ended")
+		}
+		return
+	}
 	hosts := s.expected(rack)
 	rack.Doubted = rack.Doubted && slices.ContainsFunc(hosts, func(h *ferryv1.RolloutHost) bool { return !s.view.host(h.Name).answers() })
 	for _, noted := range hosts {
@@ -81,6 +90,11 @@ func (s *State) followHosts(rack *ferryv1.RolloutRack) {
 			noted.Boot, noted.Software = h.Boot, h.Software
 		}
 	}
+}
+
+// hasForgottenCommand reports whether a checkpoint shows a start of the rack's command that the record lacks.
+func (s *State) hasForgottenCommand(rack *ferryv1.RolloutRack) bool {
+	return rack.Doubted && s.view.Commands.Has(s.Started.AsTime().UnixMicro(), rack.Name)
 }
 
 // mayOnlyHaveCrashed reports whether nothing but a reboot shows that a rack has had its command.

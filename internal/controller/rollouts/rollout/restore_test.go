@@ -87,3 +87,18 @@ func TestARackThatWasTakenOverStaysClosedAfterARestore(t *testing.T) {
 	w.until("the end", w.Over)
 	w.expect("the closed racks and the commands", fmt.Sprint(w.closed(), w.ran, w.Rack("r0").Stage), "[r0] []left-out")
 }
+
+// Bug 850.
+func TestARestoreRepeatsNoCommandThatHasLeftNoTrace(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.command = func(string) string { return ferryv1.CommandSucceeded }
+	backup := proto.CloneOf(w.start(&order{NoReboot: true}).Rollout)
+	w.reachRack("r0", ferryv1.RackDone)
+	w.v.Incarnation = "second"
+	w.lead(backup)
+	w.pass(time.Hour)
+	w.expect("after the restore", []any{w.Stage, w.ran}, "[paused [r0]]")
+	w.steer(ferryv1.SteerResume)
+	w.until("the rollout ends or stops", func() bool { return w.Over() || w.Stage == ferryv1.RolloutStopped })
+	w.expect("commands", w.ran, "[r0 r1 r2]")
+}

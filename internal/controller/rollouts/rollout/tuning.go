@@ -56,3 +56,9 @@ const (
 	maxRestartsNamed = 10
 	maxLeftovers     = 1000
 )
+
+// A rack's own subnet is taken to have a prefix of a length between these. Both are guesses.
+const (
+	widestRackSubnet    = 24
+	narrowestRackSubnet = 26
+)

@@ -1,10 +1,12 @@
 package rollout
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -17,11 +19,13 @@ type View struct {
 
 	Incarnation string
 	Intact      bool // the store is known to have begun again without a loss
+	Commands    recovery.Commands
 
 	Damaged []string       // the VMs that have failed a memory check, in order
 	Guests  func() []Guest // called only at a rollout's end
 
 	byPlace map[string][]*Host
+	places  map[netip.Addr]string // see placeAt
 }
 
 // A Host is a host's record and its last report.

@@ -163,6 +163,9 @@ func (w *world) carryOut(a Action) {
 
 func (w *world) claim(rack, claim string) error {
 	_, err := w.Claim(rack, claim, w.check(rack), w.view(), w.now)
+	if err == nil && !w.Order.ExpectsReboots() {
+		w.v.Commands.Note(w.Started.AsTime().UnixMicro(), rack)
+	}
 	return err
 }
 
