@@ -38,6 +38,11 @@ func TestAConsoleOnATerminalFollowsItsGuest(t *testing.T) {
 	console.press(controlC) // which is for the guest, and not for ferry
 	console.awaitText("ready> ")
 
+	console.press(`printf '\033]52;c;aGk=\007\033[1m%d-bold\n' $((40 + 1))` + "\r")
+	if console.awaitText("41-bold"); strings.Contains(console.text(), "\x1b]52") {
+		t.Error("the guest has written to the terminal's clipboard")
+	}
+
 	l.ferry("move", "guest", "--to", "r1h0")
 	console.press("echo $((x + 2))-moved\r")
 	console.awaitText("22-moved")

@@ -108,7 +108,10 @@ func (p *serialPort) printLog(ctx context.Context) error {
 
 // attach returns at the detachKey, or once the input has ended and the guest has fallen quiet.
 func (p *serialPort) attach(ctx context.Context, keyboard io.Reader) error {
-	keys := readKeys(keyboard)
+	keys, screen := readKeys(keyboard), p.cluster.out
+	if isTerminal(screen) {
+		screen = &guardedTerminal{out: screen}
+	}
 	lastOutput, lastAnswer := time.Now(), time.Now()
 	for rest := time.Duration(0); ; {
 		var input []byte
@@ -141,7 +144,7 @@ func (p *serialPort) attach(ctx context.Context, keyboard io.Reader) error {
 			return err
 		case len(output) > 0:
 			lastOutput, rest = time.Now(), 0
-			if _, err := p.cluster.out.Write(output); err != nil {
+			if _, err := screen.Write(output); err != nil {
 				return err
 			}
 		case keys == nil && time.Since(lastOutput) > consoleQuiet:
