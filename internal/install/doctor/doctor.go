@@ -102,7 +102,7 @@ func examineDaemon(ctx context.Context, role pki.Role, config daemon.Config) []F
 	running := health(ctx, role, config)
 	findings = append(findings, certificate(id, config.Certs), reachStore(ctx, id, config.Store), running)
 	if role == pki.Host && running.OK {
-		findings = append(findings, pathMTU(config.Addr))
+		findings = append(findings, pathMTU(config.Addr), finding("bridges", "none takes packets with a forged source", checkBridgesFilter(config.Addr)))
 	}
 	return findings
 }

@@ -48,11 +48,15 @@ func examineDir(host, dir string) []Finding {
 	if err != nil {
 		return []Finding{finding(dir, "", err)}
 	}
-	return []Finding{
+	findings := []Finding{
 		finding(dir+": disks", "an image can be written, with O_DIRECT", tryImage(dir)),
 		finding(dir+": mount", describeMount(mount), disk.CheckMount(mount)),
 		shared(host, dir, mount),
 	}
+	if !slices.Contains(localFilesystems, mount.FSType) {
+		findings = append(findings, finding(dir+": isolation", "mounted with nodev and nosymfollow", checkMountIsGuarded(mount)))
+	}
+	return findings
 }
 
 func describeMount(m *procfs.MountInfo) string {
