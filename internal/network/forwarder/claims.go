@@ -57,7 +57,9 @@ func entriesOf(rights []location.Right, tenants map[uint32]bool) map[kernelRight
 		case r.IsThirdParty():
 			entries[kernelRight{Bits: bits, Ip: ip, Kind: kernelRightKindTHIRD_PARTY}] = true
 		default:
-			entries[holderOf(r)] = true
+			if r.MAC != [6]byte{} {
+				entries[holderOf(r)] = true
+			}
 			entries[kernelRight{Bits: bits, Vni: r.VNI, Ip: ip, Kind: kernelRightKindVIRTUAL}] = true
 		}
 	}

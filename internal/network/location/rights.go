@@ -11,6 +11,7 @@ import (
 
 // A Right says that a VM may claim an address that its route does not have. With the zero Key, it
 // says that the host with that address is a third party, whose frames are taken on trust.
+// With only the MAC zero, it keeps the address for its other holders and for third parties.
 type Right struct {
 	Key
 	Addr netip.Addr
@@ -29,6 +30,18 @@ func RightsOf(vm fleet.Spec) (rights []Right) {
 		for _, addr := range addrs {
 			rights = append(rights, Right{Key: KeyOf(seen.NIC), Addr: addr})
 		}
+	}
+	return rights
+}
+
+// ReserveGateways returns the rights that keep a network's gateways from any VM that does not hold them.
+func ReserveGateways(vni uint32, network fleet.Network) (rights []Right) {
+	nobody := Key{VNI: vni}
+	if network.Gateway.IsValid() {
+		rights = append(rights, Right{nobody, network.Gateway})
+	}
+	if network.Gateway6.IsValid() {
+		rights = append(rights, Right{nobody, network.Gateway6}, Right{nobody, defaultRouter})
 	}
 	return rights
 }

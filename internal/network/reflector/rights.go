@@ -17,6 +17,7 @@ var noRights = new(location.RightList)
 // which has begun again lacks, since their VMs and third parties go on as they were.
 type rightLister struct {
 	byRecord    map[recordName][]location.Right // only of the records that give any
+	gateways    map[uint32][]location.Right     // by VNI
 	incarnation string
 	revision    int64
 	listed      *location.RightList // nil after a change
@@ -25,13 +26,14 @@ type rightLister struct {
 type recordName struct{ host, vm string }
 
 func newRightLister() rightLister {
-	return rightLister{byRecord: map[recordName][]location.Right{}, listed: noRights}
+	return rightLister{byRecord: map[recordName][]location.Right{}, gateways: map[uint32][]location.Right{}, listed: noRights}
 }
 
 // update reports whether u changes the list.
 func (l *rightLister) update(u ledger.Update) (changed bool) {
 	if changed = u.Reset; u.Reset && u.Incarnation == l.incarnation {
 		clear(l.byRecord)
+		clear(l.gateways)
 	}
 	set := func(name recordName, rights []location.Right) {
 		changed = changed || !slices.Equal(l.byRecord[name], rights)
@@ -54,6 +56,11 @@ func (l *rightLister) update(u ledger.Update) (changed bool) {
 	}
 	for _, vm := range u.VMs {
 		set(recordName{vm: vm.Name}, location.RightsOf(vm.Spec))
+		for seen := range vm.PerNIC() {
+			if reserved := location.ReserveGateways(seen.VNI, seen.Network); !slices.Equal(l.gateways[seen.VNI], reserved) {
+				l.gateways[seen.VNI], changed = reserved, true
+			}
+		}
 	}
 	if changed {
 		l.incarnation, l.revision, l.listed = u.Incarnation, u.Revision, nil
@@ -67,6 +74,12 @@ func (l *rightLister) list() *location.RightList {
 		var all []location.Right
 		for _, rights := range l.byRecord {
 			all = append(all, rights...)
+		}
+		// Without a third party, no gateway stands behind one, or else the store has forgotten which hosts may claim it.
+		if slices.ContainsFunc(all, location.Right.IsThirdParty) {
+			for _, rights := range l.gateways {
+				all = append(all, rights...)
+			}
 		}
 		l.listed = &location.RightList{Incarnation: l.incarnation, Revision: l.revision, Rights: location.SortRights(all)}
 	}

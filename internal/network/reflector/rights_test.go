@@ -64,7 +64,23 @@ func TestAWipeTakesNoRightAway(t *testing.T) {
 	lister := newRightLister()
 	lister.update(ledger.Update{Reset: true, Incarnation: "first", VMs: []fleet.VM{router}, Hosts: []fleet.Host{{Name: "frr", Addr: frr, ThirdParty: true}, {Name: "a"}}})
 	lister.update(ledger.Update{Reset: true, Incarnation: "second"})
-	if got, want := lister.list().Rights, []location.Right{{Addr: frr}, {Key: location.KeyOf(router.NIC), Addr: netip.MustParseAddr("fe80::1")}}; !slices.Equal(got, want) {
+	nobody, linkLocal := location.Key{VNI: 7}, netip.MustParseAddr("fe80::1")
+	want := []location.Right{{Addr: frr}, {Key: nobody, Addr: gateway}, {Key: nobody, Addr: linkLocal}, {Key: location.KeyOf(router.NIC), Addr: linkLocal}}
+	if got := lister.list().Rights; !slices.Equal(got, want) {
+		t.Errorf("the rights are %v, want %v", got, want)
+	}
+}
+
+// Bug 69.
+func TestGatewaysAreReservedOnlyWhileAThirdPartyIsKnown(t *testing.T) {
+	gateway, frr := netip.MustParseAddr("10.1.0.1"), netip.MustParseAddr("10.0.0.1")
+	lister := newRightLister()
+	lister.update(ledger.Update{VMs: []fleet.VM{{Spec: fleet.Spec{Name: "web", NIC: fleet.NIC{VNI: 7, MAC: fleet.MAC{2}, Network: fleet.Network{Gateway: gateway}}}}}})
+	if got := lister.list().Rights; len(got) > 0 {
+		t.Errorf("with no third party, the rights are %v", got)
+	}
+	lister.update(ledger.Update{Hosts: []fleet.Host{{Name: "frr", Addr: frr, ThirdParty: true}}})
+	if got, want := lister.list().Rights, []location.Right{{Addr: frr}, {Key: location.Key{VNI: 7}, Addr: gateway}}; !slices.Equal(got, want) {
 		t.Errorf("the rights are %v, want %v", got, want)
 	}
 }
