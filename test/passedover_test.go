@@ -111,9 +111,7 @@ func TestASilentHostThatIsNotKnownToTakeRoutesKeepsAPlaceUnsafe(t *testing.T) {
 	first := l.kill("controller0")
 	l.kill("controller1")
 	store, _ := l.openLedger()
-	for _, list := range must.Get(store.Documents(t.Context(), "keyed-hosts/")) {
-		must.Do(t, store.PutDocument(t.Context(), list.Key, nil))
-	}
+	must.Do(t, store.PutDocument(t.Context(), "push-keys", nil))
 	first.start()
 	l.eventually("a controller leads", func() bool { return l.try("status").code == 0 })
 

@@ -50,6 +50,10 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return badInput(fmt.Errorf("%w (a controller signs with it; copy %s from another controller)", err, pki.AuthorityKeyFile))
 		}
+		former, err := pki.LoadFormerAuthorities(node.Certs)
+		if err != nil {
+			return badInput(err)
+		}
 		webhooks, err := loadWebhooks(*webhookURLs, *secretFile)
 		if err != nil {
 			return badInput(err)
@@ -63,6 +67,7 @@ func controllerCommand() *cobra.Command {
 		routes := reflector.NewClient(node.Identity, reflectors)
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
 		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
+		c.UseFormerAuthorities(former)
 		c.Webhooks = webhooks
 		c.Reflectors = reflectors
 		c.Connects, c.Probes = controller.AgentConnects, controller.ProbeKernels

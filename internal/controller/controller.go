@@ -82,6 +82,13 @@ func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, age
 // UseDisk lets the list of hosts, and a copy of the VMs' records, outlast a restart of the controller. Call it before Run.
 func (c *Controller) UseDisk(hosts backup.Disk, records backup.Log) { c.backup.UseDisk(hosts, records) }
 
+// UseFormerAuthorities lets routes be pushed to hosts that have been silent since before a rotation. Call it before Run.
+func (c *Controller) UseFormerAuthorities(former []*pki.Authority) {
+	for _, authority := range former {
+		c.confirmed.FormerPushKeys = append(c.confirmed.FormerPushKeys, authority.PushKey)
+	}
+}
+
 // Agents reaches each host's agent at its port, and checks that it is that host.
 func Agents(id *pki.Identity) inventory.Dial {
 	return func(h fleet.Host) agentv1.AgentServiceClient {

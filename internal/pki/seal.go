@@ -1,22 +1,14 @@
 package pki
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/hpke"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 )
-
-// FormerKeysFile holds the keys of the authorities that a controller has signed as before. They open older backups.
-const FormerKeysFile = "former-authorities.pem"
 
 // SecretBytes is the size of what Seal takes.
 const SecretBytes = 32
@@ -80,43 +72,4 @@ func unsealWith(key crypto.PrivateKey, seal []byte) ([]byte, error) {
 		return nil, err
 	}
 	return hpke.Open(recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(sealPurpose), seal)
-}
-
-// LoadAuthorityKeys returns the key of the authority in dir, and those of the former ones there.
-func LoadAuthorityKeys(dir string) ([]crypto.PrivateKey, error) {
-	present, err := LoadAuthority(dir)
-	if err != nil {
-		return nil, err
-	}
-	path := filepath.Join(dir, FormerKeysFile)
-	former, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	keys := []crypto.PrivateKey{present.key}
-	for block, rest := pem.Decode(former); block != nil; block, rest = pem.Decode(rest) {
-		key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, err)
-		}
-		keys = append(keys, key)
-	}
-	return keys, nil
-}
-
-// keepAsFormer adds the key of the authority in dir, if there is one, to the FormerKeysFile.
-func keepAsFormer(dir string) error {
-	keys, err := LoadAuthorityKeys(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	var text []byte
-	for _, key := range keys {
-		if encoded := encodeKey(key); !bytes.Contains(text, encoded) {
-			text = append(text, encoded...)
-		}
-	}
-	return writeFile(dir, FormerKeysFile, text)
 }

@@ -38,6 +38,9 @@ type Reflectors interface {
 
 // A Tracker remembers what each endpoint has confirmed. It is safe for concurrent use.
 type Tracker struct {
+	// FormerPushKeys gives the keys of hosts that have been silent since before a rotation. Set it before the first term.
+	FormerPushKeys []func(host string) [16]byte
+
 	reflectors Reflectors
 	fleet      *inventory.Inventory
 
@@ -45,7 +48,7 @@ type Tracker struct {
 
 	mu        sync.Mutex
 	confirmed map[netip.Addr]confirmation
-	keyed     []string             // in order: the hosts that had their keys for pushes when they last answered any leader
+	keyed     map[string]string    // see keyedDocument
 	listening time.Time            // since when this controller has been polling the hosts
 	lastSign  map[string]time.Time // by silent host: when its kernel may last have been in reach
 	reached   map[string]bool      // by silent host: its last probes have found its kernel

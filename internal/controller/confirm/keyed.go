@@ -3,45 +3,80 @@ package confirm
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
-	"slices"
-	"strings"
+	"maps"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/push"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
+
+// keyedDocument has, for each host that takes pushed routes, the issuerOf its key.
+const keyedDocument = "push-keys"
+
+// issuerOf names the authority that gives those keys.
+func issuerOf(keyOf func(host string) [16]byte) string {
+	sample := keyOf("")
+	return fmt.Sprintf("%.4x", sha256.Sum256(sample[:]))
+}
 
 // KeepListingKeyedHosts records in the ledger which hosts take pushed routes, until the term ends. The next
 // leader could not ask a host that has fallen silent by then.
 func (t *Tracker) KeepListingKeyedHosts(ctx context.Context, store *ledger.Client) {
-	sample := t.fleet.PushKey("")
-	document := fmt.Sprintf("keyed-hosts/%.8x", sha256.Sum256(sample[:])) // another authority gives other keys
-	stored, err := store.Document(ctx, document)
+	stored, err := store.Document(ctx, keyedDocument)
 	for err != nil && wait.For(ctx, watchInterval) {
-		stored, err = store.Document(ctx, document)
+		stored, err = store.Document(ctx, keyedDocument)
 	}
-	listed := strings.Fields(string(stored))
+	listed, keyed, own := map[string]string{}, map[string]string{}, issuerOf(t.fleet.PushKey)
+	_ = json.Unmarshal(stored, &listed) // there may be none
 	t.mu.Lock()
-	t.keyed = slices.Sorted(slices.Values(slices.Concat(t.keyed, listed))) // a restore may have lost some
+	maps.Copy(keyed, t.keyed) // a restore may have lost some
+	maps.Copy(keyed, listed)
+	t.keyed = keyed
 	t.mu.Unlock()
 
 	for wait.For(ctx, watchInterval) {
-		keyed := inventory.Names(slices.DeleteFunc(t.fleet.HostsWhere((*inventory.Host).HasAgent), func(h inventory.Host) bool { return !t.hasKey(h) }))
-		slices.Sort(keyed)
+		before := keyed
+		keyed = map[string]string{}
+		for _, h := range t.fleet.HostsWhere((*inventory.Host).HasAgent) {
+			if issuer := before[h.Name]; issuer != "" && !h.Report.Answered() {
+				keyed[h.Name] = issuer
+			} else if h.Report.TakesPushes {
+				keyed[h.Name] = own
+			}
+		}
 		t.mu.Lock()
 		t.keyed = keyed
 		t.mu.Unlock()
-		if !slices.Equal(keyed, listed) && store.PutDocument(ctx, document, []byte(strings.Join(keyed, " "))) == nil {
+		if maps.Equal(keyed, listed) {
+			continue
+		}
+		if document, _ := json.Marshal(keyed); store.PutDocument(ctx, keyedDocument, document) == nil {
 			listed = keyed
 		}
 	}
 }
 
-// hasKey reports whether a host's kernel had its key for pushed routes when its agent last answered.
-func (t *Tracker) hasKey(h inventory.Host) bool {
+// keysOf returns the keys for pushed routes that a host's kernel may have. It returns none unless the kernel is known to have one of them.
+func (t *Tracker) keysOf(h inventory.Host) []push.Key {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	_, listed := slices.BinarySearch(t.keyed, h.Name)
-	return h.Report.TakesPushes || listed && !h.Report.Answered()
+	issuer := t.keyed[h.Name]
+	t.mu.Unlock()
+	if issuer == "" || h.Report.Answered() {
+		if !h.Report.TakesPushes {
+			return nil
+		}
+		issuer = issuerOf(t.fleet.PushKey)
+	}
+	if issuer == issuerOf(t.fleet.PushKey) {
+		return []push.Key{t.fleet.PushKey(h.Name)}
+	}
+	for _, keyOf := range t.FormerPushKeys {
+		if issuer == issuerOf(keyOf) {
+			return []push.Key{keyOf(h.Name), t.fleet.PushKey(h.Name)} // its last poll may have changed its key
+		}
+	}
+	return nil
 }

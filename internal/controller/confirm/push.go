@@ -29,7 +29,7 @@ func (t *Tracker) KeepPushing(ctx context.Context) {
 		began := time.Now()
 		silent := slices.DeleteFunc(t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() && !h.IsOff() }), func(h inventory.Host) bool {
 			mayBePassedOver := t.fleet.IsBehind(h.Name) || time.Since(h.Report.Failing) > UnheardFor
-			return !mayBePassedOver || !t.hasKey(h) || t.knowsVMsOf(h) && len(t.fleet.TenantsOn(h.Name)) == 0
+			return !mayBePassedOver || t.keysOf(h) == nil || t.knowsVMsOf(h) && len(t.fleet.TenantsOn(h.Name)) == 0
 		})
 		if len(silent) > 0 {
 			carriers := pickCarriers(t.fleet.Hosts(""), silent)
@@ -73,7 +73,8 @@ func (t *Tracker) pushToEach(ctx context.Context, silent, carriers []inventory.H
 // pushTo sends a host its tenants' routes, by the first carrier that takes them. It fails if one of the
 // required routes is of those tenants, and cannot be sent.
 func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inventory.Host, required []location.Route) error {
-	if !t.hasKey(h) {
+	keys := t.keysOf(h)
+	if keys == nil {
 		return errors.New("its kernel is not known to take routes without its agent")
 	}
 	tenants := t.possibleTenantsOn(h)
@@ -85,7 +86,11 @@ func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inven
 	if slices.ContainsFunc(required, func(r location.Route) bool { return !known[r.Key] && slices.Contains(tenants, r.VNI) }) {
 		return errors.New("the ledger cannot yet say where some VMs run")
 	}
-	payloads := push.Encode(t.fleet.PushKey(h.Name), slices.DeleteFunc(routes, func(r location.Route) bool { return r.Sequence == 1 }))
+	routes = slices.DeleteFunc(routes, func(r location.Route) bool { return r.Sequence == 1 })
+	var payloads [][]byte
+	for _, key := range keys {
+		payloads = append(payloads, push.Encode(key, routes)...)
+	}
 	err := errors.New("no host outside the place has an agent that can carry routes to it")
 	for _, carrier := range carriers {
 		if err = t.callPush(ctx, carrier.Name, h.Addr, payloads); err == nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/push"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -27,10 +29,14 @@ import (
 
 // watchThrough starts a second inventory, whose calls to the agents go through wrap.
 func (s *stage) watchThrough(wrap func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient) *inventory.Inventory {
+	return s.watchWithKeys(func(string) [16]byte { return [16]byte{1} }, wrap)
+}
+
+func (s *stage) watchWithKeys(pushKey func(string) [16]byte, wrap func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient) *inventory.Inventory {
 	hosts := inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
 		return wrap(h.Name, agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort)))
 	})
-	hosts.PushKey = func(string) [16]byte { return [16]byte{1} }
+	hosts.PushKey = pushKey
 	go hosts.Run(s.t.Context())
 	go hosts.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
 	time.Sleep(5 * time.Second) // for the first polls
@@ -91,6 +97,56 @@ func TestADeadHostKeepsNoDrainedPlaceUnsafe(t *testing.T) {
 				time.Sleep(3 * confirm.UnheardFor)
 				if got := must.Get(tracker.Check(t.Context(), "r0h0")); len(got.Blockers) > 0 || len(got.PassedOver) != 1 {
 					judge.Errorf("the check passes over %v, and is blocked by %v", got.PassedOver, got.Blockers)
+				}
+			})
+		})
+	}
+}
+
+// A carrier notes what it is asked to push.
+type carrier struct {
+	prober
+	pushed *sync.Map
+}
+
+func (c carrier) Push(ctx context.Context, req *connect.Request[agentv1.PushRequest]) (*connect.Response[agentv1.PushResponse], error) {
+	for _, payload := range req.Msg.Payloads {
+		c.pushed.Store(string(payload), true)
+	}
+	return c.prober.Push(ctx, req)
+}
+
+// Bugs 777 and 903. Each leader has the authority of that number, and knows the earlier ones. The host dies before the last term.
+func TestASilentHostGetsRoutesUnderTheKeyThatItLastTook(t *testing.T) {
+	for name, leaders := range map[string][]byte{"a rotation": {1, 2}, "a leader that has yet to switch": {1, 2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0", "b": "r1h1"}, func(t *testing.T, s *stage) {
+				var tracker *confirm.Tracker
+				var hosts *inventory.Inventory
+				var pushed sync.Map
+				keysBy := func(authority byte) func(string) [16]byte {
+					return func(string) [16]byte { return [16]byte{authority} }
+				}
+				last := len(leaders) - 1
+				for i, authority := range leaders {
+					s.with(func() { s.dead["r1h1"] = i == last })
+					hosts = s.watchWithKeys(keysBy(authority), func(_ string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
+						return carrier{prober{agent, s, false}, &pushed}
+					})
+					tracker = confirm.New(laggard("r1h1"), hosts)
+					tracker.FormerPushKeys = append(tracker.FormerPushKeys, keysBy(authority-1))
+					tracker.BeginTerm()
+					term, end := context.WithTimeout(t.Context(), 10*time.Second)
+					tracker.KeepListingKeyedHosts(term, s.ledger)
+					end()
+				}
+				go tracker.Watch(t.Context())
+				s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
+				time.Sleep(3 * confirm.UnheardFor)
+				got := must.Get(tracker.Check(t.Context(), "r0h0"))
+				_, hasRoute := pushed.Load(string(push.Encode(push.Key{leaders[last-1]}, hosts.MovedRoutes())[0]))
+				if want := leaders[last] > leaders[last-1]; hasRoute != want || (len(got.Blockers) == 0) != want {
+					t.Errorf("the host has its route: %v; the check is blocked by %v", hasRoute, got.Blockers)
 				}
 			})
 		})
