@@ -65,6 +65,7 @@ func TestOnlyAnInterfaceThatTheHostCanSpareBecomesAPort(t *testing.T) {
 		{"spare", pair, ""},
 		{"a container's port", pair + bridged, ""},
 		{"a TAP on the host's bridge", "ip tuntap add x mode tap; " + bridged + "ip route add 198.51.100.0/24 via 192.0.2.2", ""},
+		{"what a router has advertised", pair + "ip address add 2001:db8::5/64 dev x valid_lft 3600 preferred_lft 3600; ip -6 route add default via fe80::1 dev x proto ra", ""},
 		{"an address", pair + "ip address add 192.0.2.1/24 dev x", "the address"},
 		{"an IPv6 address", pair + "ip address add 2001:db8::1/64 dev x", "the address"},
 		{"a route in another table", pair + "ip route add default dev x table 7", "a route"},

@@ -42,12 +42,14 @@ func (h hostDevices) useOf(link netlink.Link) string {
 		return "it is one of Ferry's own devices"
 	}
 	for _, addr := range h.addrs {
-		if addr.LinkIndex == own.Index && !comesWithIPv6(addr.IP) {
+		isAutomatic := addr.IP.To4() == nil && addr.Flags&unix.IFA_F_PERMANENT == 0 // the router behind the interface may have advertised it
+		if addr.LinkIndex == own.Index && !comesWithIPv6(addr.IP) && !isAutomatic {
 			return "it has the address " + addr.IP.String()
 		}
 	}
 	for _, route := range h.routes {
-		if slices.Contains(linksOf(route), own.Index) && (route.Dst == nil || !comesWithIPv6(route.Dst.IP)) {
+		isAutomatic := route.Family == unix.AF_INET6 && (route.Protocol == unix.RTPROT_RA || route.Protocol == unix.RTPROT_KERNEL)
+		if slices.Contains(linksOf(route), own.Index) && !isAutomatic && (route.Dst == nil || !comesWithIPv6(route.Dst.IP)) {
 			return "a route leads through it"
 		}
 	}
