@@ -86,7 +86,8 @@ func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inven
 	if slices.ContainsFunc(required, func(r location.Route) bool { return !known[r.Key] && slices.Contains(tenants, r.VNI) }) {
 		return errors.New("the ledger cannot yet say where some VMs run")
 	}
-	routes = slices.DeleteFunc(routes, func(r location.Route) bool { return r.Sequence == 1 })
+	// A route that is out of date does no harm, since the kernel takes it only in place of an older one.
+	routes = slices.DeleteFunc(t.fleet.LastRoutesOf(tenants), func(r location.Route) bool { return r.Sequence == 1 })
 	var payloads [][]byte
 	for _, key := range keys {
 		payloads = append(payloads, push.Encode(key, routes)...)

@@ -53,6 +53,16 @@ func (inv *Inventory) leaveTenants(vm fleet.VM) {
 // RoutesOf returns the routes and the rights of those tenants' VMs that have appeared since a time. As a
 // reflector does, it leaves out a VM that may have moved in a write that the store has lost.
 func (inv *Inventory) RoutesOf(vnis []uint32, since time.Time) (routes []location.Route, rights location.RightList) {
+	return inv.routesOf(vnis, since, false)
+}
+
+// LastRoutesOf returns the route that the ledger has for each VM of those tenants, even if the VM may have moved on.
+func (inv *Inventory) LastRoutesOf(vnis []uint32) []location.Route {
+	routes, _ := inv.routesOf(vnis, time.Time{}, true)
+	return routes
+}
+
+func (inv *Inventory) routesOf(vnis []uint32, since time.Time, evenStale bool) (routes []location.Route, rights location.RightList) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	rights = location.RightList{Incarnation: inv.incarnation, Revision: inv.revision}
@@ -66,7 +76,7 @@ func (inv *Inventory) RoutesOf(vnis []uint32, since time.Time) (routes []locatio
 			}
 			vm := inv.vms[name]
 			h := inv.hosts[vm.Host]
-			if inv.stale[name] && vm.Hypervisor != fleet.External || !h.Addr.Is4() || inv.hasFalseAddress(h) {
+			if inv.stale[name] && !evenStale && vm.Hypervisor != fleet.External || !h.Addr.Is4() || inv.hasFalseAddress(h) {
 				continue
 			}
 			for seen := range vm.PerNIC() {

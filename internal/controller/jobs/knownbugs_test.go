@@ -153,6 +153,30 @@ func TestASilentHostGetsRoutesUnderTheKeyThatItLastTook(t *testing.T) {
 	}
 }
 
+// Bug 904. No agent can claim the record of the VM that has moved.
+func TestASilentHostGetsTheRouteOfAVMWhoseHostHasBeenSilentSinceARestart(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0", "b": "r1h1"}, func(t *testing.T, s *stage) {
+		var pushed sync.Map
+		hosts := s.watchThrough(func(_ string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
+			return carrier{prober{agent, s, false}, &pushed}
+		})
+		tracker := confirm.New(laggard("r1h1"), hosts)
+		tracker.BeginTerm()
+		s.with(func() { s.dead["r1h1"] = true })
+		s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
+		home, route := s.record("a").Host, push.Encode(push.Key{1}, hosts.MovedRoutes())[0]
+		s.with(func() { s.dead[home] = true })
+		s.depose()
+		s.store.restart()
+		time.Sleep(time.Minute)
+		go tracker.KeepPushing(t.Context())
+		time.Sleep(time.Second)
+		if _, has := pushed.Load(string(route)); !has {
+			t.Error("the route is not pushed")
+		}
+	})
+}
+
 func TestABackupShowsNoSecretOfADomain(t *testing.T) {
 	onStage(t, nil, func(t *testing.T, s *stage) {
 		const password = "opensesame"
