@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -203,5 +204,33 @@ func TestAnEventHasTheMapsOfItsRequest(t *testing.T) {
 	request := &ferryv1.SetPolicyRequest{Policy: &ferryv1.Policy{Require: map[string]string{"zone": "a", "gpu": "h200"}}}
 	if got := (Command{Method: "SetPolicy", Request: request}).drafts()[0].Details["require"]; got != "gpu=h200,zone=a" {
 		t.Errorf("the event requires %q", got)
+	}
+}
+
+// Bug 906.
+func TestAWebhookKeepsItsBacklogWhenItsTokenIsReplaced(t *testing.T) {
+	r := newRig(t, capacity)
+	var cordons atomic.Int32
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); request.URL.Path == "/expired" {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			cordons.Add(int32(strings.Count(string(body), "host.cordon")))
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	for i, token := range []string{"/expired", "/second", "/third"} {
+		hook := must.Get(NewWebhook(receiver.URL+token, nil))
+		r.webhooks = []*Webhook{hook}
+		r.elect()
+		r.cordon("a", succeed)
+		r.await(func() bool {
+			saved := must.Get(r.client.Document(t.Context(), cursorPrefix+hook.name()))
+			now, _ := r.head()
+			return i == 0 && len(saved) > 0 || string(saved) == fmt.Sprint(now.Next)
+		})
+	}
+	if cordons.Load() != 3 {
+		t.Errorf("the receiver got %d of 3 cordons", cordons.Load())
 	}
 }

@@ -224,7 +224,7 @@ func (l *Log) Run(recordOf func(vm string) (fleet.VM, bool), webhooks []*Webhook
 	work.Go(l.collectPosted)
 	work.Go(func() { l.watchMoves(recordOf) })
 	for _, webhook := range webhooks {
-		work.Go(func() { webhook.deliver(l) })
+		work.Go(func() { webhook.deliver(l, webhooks) })
 	}
 	work.Wait()
 }

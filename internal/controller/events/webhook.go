@@ -11,12 +11,14 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -63,10 +65,10 @@ func (l *Log) Backlog(webhooks []*Webhook) (most int64) {
 
 // deliver posts the log's events until its term ends. A webhook that is new to the
 // ledger begins with the events of this term.
-func (w *Webhook) deliver(l *Log) {
+func (w *Webhook) deliver(l *Log, all []*Webhook) {
 	w.next.Store(l.opened)
 	backoff := wait.Backoff{First: firstDeliveryRetry, Last: lastDeliveryRetry}
-	step := w.resume
+	step := func(l *Log) error { return w.resume(l, all) }
 	for l.term.Err() == nil {
 		err := step(l)
 		if err == nil {
@@ -81,17 +83,36 @@ func (w *Webhook) deliver(l *Log) {
 	}
 }
 
-// resume finds out how far earlier leaders have come.
-func (w *Webhook) resume(l *Log) error {
-	saved, err := l.store.Document(l.term, cursorPrefix+w.name())
+// resume finds out how far earlier leaders have come. A new URL takes over from those of its host that are no
+// longer among all, as when a token in its path has been replaced.
+func (w *Webhook) resume(l *Log, all []*Webhook) error {
+	cursors, err := l.store.Documents(l.term, cursorPrefix+w.url.Host+"#")
 	if err != nil {
 		return err
 	}
-	next, err := strconv.ParseInt(string(saved), 10, 64)
-	if err != nil {
-		next = l.opened
+	saved, inherited := map[string]int64{}, l.opened
+	var changes []ledger.Document
+	for _, cursor := range cursors {
+		next, err := strconv.ParseInt(string(cursor.Value), 10, 64)
+		if err != nil {
+			next = l.opened
+		}
+		if slices.ContainsFunc(all, func(other *Webhook) bool { return cursorPrefix+other.name() == cursor.Key }) {
+			saved[cursor.Key] = next
+		} else {
+			inherited, changes = min(inherited, next), append(changes, ledger.Document{Key: cursor.Key})
+		}
 	}
-	return w.advance(l, min(next, l.opened))
+	for _, other := range all { // in the same write, since the old cursors go
+		key := cursorPrefix + other.name()
+		if _, known := saved[key]; !known && other.url.Host == w.url.Host {
+			saved[key], changes = inherited, append(changes, ledger.Document{Key: key, Value: strconv.AppendInt(nil, inherited, 10)})
+		}
+	}
+	if err := l.store.PutAllDocuments(l.term, changes); err != nil {
+		return err
+	}
+	return w.advance(l, min(saved[cursorPrefix+w.name()], l.opened))
 }
 
 // deliverNext waits for events, and posts them.
