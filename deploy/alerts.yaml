@@ -49,7 +49,7 @@ groups:
           runbook: docs/runbook.md#the-memory-check-failed
 
       - alert: FerryFramesDropped
-        expr: rate(ferry_agent_dropped_frames_total{reason=~"not_here|hop_limit|port_full|port_gone|tunnel"}[5m]) > 1
+        expr: rate(ferry_agent_dropped_frames_total{reason=~"hop_limit|port_full|port_gone|tunnel"}[5m]) > 1
         for: 5m
         labels: {severity: page}
         annotations:
