@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -110,6 +112,11 @@ func loadWebhooks(urls []string, secretFile string) (webhooks []*events.Webhook,
 		if len(secret) == 0 {
 			return nil, fmt.Errorf("the webhooks' secret, %s, is empty; write a long random text to it", secretFile)
 		}
+	}
+	// Other lists may be written with commas, but a URL may have one too.
+	lines := regexp.MustCompile(`,\s*(https?://)`).ReplaceAllString(strings.Join(urls, "\n"), "\n$1")
+	if len(urls) > 0 {
+		urls = strings.Split(lines, "\n")
 	}
 	for _, url := range slices.Compact(slices.Sorted(slices.Values(urls))) {
 		webhook, err := events.NewWebhook(url, secret)

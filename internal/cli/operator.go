@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +23,7 @@ type console struct {
 	*client.Client
 	out, status io.Writer
 	json        bool
+	unwritten   error // why a result's text was not written; the verb goes on, and fails at its end
 }
 
 // asOperator gives cmd the flags that all of the operator's verbs share, and
@@ -59,7 +62,7 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 		if unanswered, is := err.(*client.UnansweredError); is {
 			return explainUnanswered(cmd.Context(), unanswered)
 		}
-		return withExitCode(err)
+		return cmp.Or(withExitCode(err), c.unwritten)
 	}
 	return cmd
 }
@@ -82,7 +85,9 @@ func asLocal(cmd *cobra.Command, run func(cmd *cobra.Command, c *console, args [
 	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return withExitCode(run(cmd, &console{out: cmd.OutOrStdout(), status: cmd.ErrOrStderr(), json: *asJSON}, args))
+		c := &console{out: cmd.OutOrStdout(), status: cmd.ErrOrStderr(), json: *asJSON}
+		err := run(cmd, c, args)
+		return cmp.Or(withExitCode(err), c.unwritten)
 	}
 	return cmd
 }
@@ -109,7 +114,9 @@ func plain(err error) error {
 // print writes result as JSON if that was asked for, and otherwise calls text.
 func (c *console) print(result any, text func(w io.Writer)) error {
 	if !c.json {
-		text(c.out)
+		out := bufio.NewWriter(c.out)
+		text(out)
+		c.unwritten = cmp.Or(c.unwritten, out.Flush())
 		return nil
 	}
 	encoder := json.NewEncoder(c.out)

@@ -210,8 +210,7 @@ token ends. Revocations stay.`,
 		records, err := ledger.ParseBackup(file, s.id, keys...)
 		if sealed := errors.Is(err, ledger.ErrSealed); sealed && !loseDefinitions {
 			return badInput(fmt.Errorf(`read %s: %w; nothing was restored
-  try: --authority DIR, with a copy of a controller's /etc/ferry/controller, or any directory that has the %s of the backup's time
-  If that key is lost, --lose-definitions restores all else.`, args[0], err, pki.AuthorityKeyFile))
+  try: --authority DIR, with a copy of a controller's /etc/ferry/controller, or any directory that has the %s of the backup's time; or if that key is lost, --lose-definitions, which restores all else`, args[0], err, pki.AuthorityKeyFile))
 		} else if err != nil && !sealed {
 			return badInput(fmt.Errorf("read %s: %w", args[0], err))
 		}

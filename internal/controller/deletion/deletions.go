@@ -157,7 +157,9 @@ func (r *Deleter) noteAbsence(ctx context.Context, d deletion) error {
 
 func (r *Deleter) storeAsFinished(ctx context.Context, deletions []deletion) error {
 	var documents []ledger.Document
+	perWrite := deletionsPerWrite
 	for _, d := range deletions {
+		perWrite = max(min(perWrite, ledger.MaxDocumentBytes/len(d.document().Value)), 1) // a spec can be large
 		switch {
 		case !r.Fleet.Recovery().Recovering():
 			documents = append(documents, ledger.Document{Key: d.document().Key})
@@ -166,7 +168,7 @@ func (r *Deleter) storeAsFinished(ctx context.Context, deletions []deletion) err
 			documents = append(documents, d.document())
 		}
 	}
-	for some := range slices.Chunk(documents, deletionsPerWrite) {
+	for some := range slices.Chunk(documents, perWrite) {
 		if err := r.Ledger.PutDocuments(ctx, some); err != nil {
 			return err
 		}

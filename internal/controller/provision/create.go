@@ -136,7 +136,9 @@ func (c *Creator) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, find
 			return nil, outcome.Errorf(connect.CodeInvalidArgument, "the request names %s twice; give each VM its own name", spec.Name)
 		}
 		named[spec.Name] = true
-		if old, exists := c.Fleet.VM(spec.Name); exists && !satisfies(old.Spec, spec) {
+		old, exists := c.Fleet.VM(spec.Name)
+		isOtherInterface := spec.Hypervisor == fleet.External && w.At != "" && w.At != old.Host // any other VM may have moved
+		if exists && (!satisfies(old.Spec, spec) || isOtherInterface) {
 			return nil, outcome.Errorf(connect.CodeAlreadyExists, "there is already a different VM named %s, on %s; choose another name, or first delete that VM", spec.Name, old.Host)
 		} else if exists {
 			continue
