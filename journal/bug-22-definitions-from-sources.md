@@ -48,3 +48,7 @@ sentence that denied this is corrected, and the review's test of that sentence w
 A dry run carries both definitions, which is about 20 KiB for each domain.
 
 **The tests:** `TestASourceCannotRunAProgramOnItsDestination`, `TestASourceCannotReadAFileOfItsDestination`, `TestASourceCannotReadAnotherGuestsMemory`, `TestADomainFromVirtInstallMoves`, and the stories in package `vet`.
+
+**The mount options are checked.** A review of Ferry's stated limits saw that `nodev`, `nosymfollow` and `rp_filter` were only advice. `ferry doctor` now names each share and each bridge that lacks one.
+It warns and does not fail, since the previous release's guide mounts without `nosymfollow`, and its steps depend on the doctor's exit code. That option also rules out base images that are links.
+The tests are `TestSharedStorageNeedsNodevAndNosymfollow` and `TestABridgeNeedsAStrictSourceFilter`. No guest has been run on such a mount.

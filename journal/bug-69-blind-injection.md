@@ -1,9 +1,9 @@
 # Bug 69: root on a host can send frames into any tenant
 
-**State:** open, with marked tests, and described in [the threat model](../docs/threat-model.md). This is what is left of [bug 30](bug-30-forged-vxlan.md).
+**State:** open, with a marked test, and described in [the threat model](../docs/threat-model.md). This is what is left of [bug 30](bug-30-forged-vxlan.md).
 
 **How it shows.** Root removes its own host's firewall rule, and sends a frame in the name of a VM that runs elsewhere. It gets no answer, since the receiver refuses its claims to addresses.
-It has three ways round that: for a VM that has left it within 30 s; for an address that no VM has or may hold, such as that of a gateway behind a third party; and, if the underlay lets it forge its source address, by posing as a third party or as a VM's last host.
+It has three ways round that: for a VM that has left it within 30 s; for an address that no VM has or may hold; and, if the underlay lets it forge its source address, by posing as a third party or as a VM's last host.
 A container or a guest outside Ferry can do the last to its own host's VMs, if that host does not check the source of its packets.
 
 **What is fixed.** Such a guest could reach every host. A host's firewall now drops VXLAN that it would route, unless its route to the source leads back the same way (`TestARoutedGuestCannotPoseAsAnotherHost`).
@@ -12,11 +12,16 @@ The same check on what a host receives would drop true frames wherever routes ar
 
 **Cause.** A receiver does not compare a frame's outer source with the route of its inner source.
 
-**The fix left to try.** Accept a frame only from the host in its sender's route, from that VM's last host, from the destination of its open move, or as a redirect from the receiver's last host. A VM answers
-from its new host before any client has the route, so the reflectors would have to announce each move as it opens, and its turn would have to wait for that. This doubles the routes of a drain, and makes
-promise 5 depend on the reflectors. It has not been attempted.
+**Gateways are fixed.** While the ledger has a third party, the reflectors list each network's gateways as rights of nobody. Only their holders and third parties can then claim them.
+A wipe that loses every third party ends the reservations too, so it takes no gateway away. Agents of the previous release read the same list.
+The cost: up to three more rights for each tenant, and other hosts take a new router's ARP only once they have its route or its right.
 
-A smaller fix is left to try for gateways: the reflectors could list each network's gateway, so that only its holders and third parties may claim it. They would have to keep
-third parties through a wipe of the store, or the tenants would lose their gateways.
+**The check of senders was tried, and dropped.** Four lines in `from_tunnel` dropped a frame unless it came from the host in its sender's route, or from the receiver's last host. The marked test then passed.
+But the frame in that test is exactly a moved VM's first reply: it comes from a host that the receiver has never heard of, before the new route. So the check trades promise 5 for this one.
+It also dropped a frame that was redirected twice, in `TestEveryLostFrameIsCounted`. A run of `TestThereAndBackLosesNoPacket`, to count the losses, ran out of time on a crowded machine.
 
-**Tests.** `forwarder.TestRootOnAHostCannotSendInTheNameOfAVMThatIsElsewhere` and `forwarder.TestRootOnAHostCannotClaimAGatewayThatIsNoVM`.
+**What is left to try.** The reflectors could announce each move's destination, and its turn could wait until every host of the tenant has that. This doubles the routes of a drain, and one silent host would then stop every move, or lose its replies.
+Or a receiver could send such a frame to the host in its sender's route, which knows of the move and could vouch for it. That needs a second header, and can reorder replies.
+
+**Tests.** `forwarder.TestRootOnAHostCannotSendInTheNameOfAVMThatIsElsewhere` is marked. `forwarder.TestRootOnAHostCannotClaimAGatewayThatIsNoVM` was, and now gives the receiver the reservations
+that `reflector.TestGatewaysAreReservedOnlyWhileAThirdPartyIsKnown` checks.

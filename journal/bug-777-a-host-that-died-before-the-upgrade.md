@@ -1,13 +1,20 @@
 # Bug 777: a host that died before the upgrade keeps drains from being safe
 
-**Open.** An independent review of the operator's tools found it, in two runs of two. [The fix of bug 275](bug-275-a-link-returns-without-its-agent.md) caused it.
+**Open** for an upgrade, and fixed for a rotation. An independent review of the operator's tools found it, in two runs of two. [The fix of bug 275](bug-275-a-link-returns-without-its-agent.md) caused it.
 
 **How it showed.** A host died with the agent of 8d6a4501, and the rest of the fleet was upgraded. A rollout's canary stayed `draining` for the 50 s that it was watched. 8d6a4501 finishes that rollout in 18 s.
 
 **Cause.** A silent host is passed over only if its kernel takes pushed routes. That needs a key which the old agent never took, so `pushTo` fails for as long as the host is dead.
-It holds up each place that a VM of one of the host's tenants has left, until `ferry host down`. A host that died before a rotation of the authority has no key either.
+It holds up each place that a VM of one of the host's tenants has left, until `ferry host down`.
 
-**Tries.** None. To pass such a host over, as 8d6a4501 does, would bring bug 275 back for it.
+**Rotations.** A host that died before a rotation has a key of the former authority. Controllers now keep that authority, and the ledger says whose key each host has, so the leader pushes under both keys.
+The host counts the frames under the wrong one as `forged_server`.
+
+The ledger used to have one list for each authority. A leader that had yet to switch went by its own, although another had changed the hosts' keys since, and passed over a host that would refuse its routes.
+That was bug 903, which a review found by reading. `TestASilentHostGetsRoutesUnderTheKeyThatItLastTook` covers both cases. It needs the new setting of the tracker, and so was not run without the fix.
+
+**Why an upgrade has no fix.** The old forwarder takes routes only from its agent. If only its link returns, nothing that the upgraded fleet sends can change its table, and until then it looks just like a dead host.
+So Ferry must either ask an operator, or call a place safe that may not be. It asks: the check names the host and `ferry host down`.
 
 **Test.** `TestADeadHostKeepsNoDrainedPlaceUnsafe` has a marked case, and a control whose host died after its upgrade.
 `TestASilentHostThatIsNotKnownToTakeRoutesKeepsAPlaceUnsafe` guards the other side.
