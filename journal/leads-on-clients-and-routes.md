@@ -11,7 +11,7 @@ Independent reviews left these leads. Each test below failed before its fix. The
 | 908 | Deleting eight VMs with specs of 600 KiB exited 1. | A hundred deletions shared a write, whatever their size. | `TestVMsWithLargeSpecsCanBeDeletedTogether` |
 | 909 | A list exited 0 although its text could not be written. | The error was dropped. A verb now does its work, and then fails. | `TestAListThatCannotBeWrittenFails` |
 | 910 | `webhook: a, b` was one URL. | A comma before `http://` or `https://` now parts two. | `TestWebhooksMayBeListedWithCommas` |
-| 911 | By reading, clients that retry a stopped VM fire `FerryFramesDropped`. | Its route stays, so its host counts `not_here`. The alert leaves that reason out. Lost and disconnected VMs have their own alerts. | None: no test runs Prometheus. |
+| 911 and 970 | By reading, clients that retry a stopped VM fire `FerryFramesDropped`. A later review showed that subnet broadcasts do. | Its route stays, so its host counts `not_here`. The alert leaves that reason out. Lost and disconnected VMs have their own alerts. | None: no test runs Prometheus. |
 
 Two leads are ruled out, by reading.
 

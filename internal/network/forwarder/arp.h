@@ -34,6 +34,14 @@ static __noinline int resolve_server(struct __sk_buff *skb, const struct arp *ar
 	return lookup(&networks, &ifindex, &network) && same(arp->target_ip, network.dhcp_server, sizeof(arp->target_ip));
 }
 
+// may_be_news says whether a VM announces an address that other guests may know under another MAC.
+// QEMU has a guest announce itself after each move, which changes no MAC.
+static __noinline int may_be_news(struct __sk_buff *skb, const struct arp *request)
+{
+	__u32 ifindex = skb->ifindex, last_host = 0;
+	return same(request->sender_ip, request->target_ip, sizeof(request->target_ip)) && !lookup(&came_from, &ifindex, &last_host);
+}
+
 // answer_arp turns a VM's request into the reply, if a route has the address.
 // Otherwise the address may be a virtual one, whose holder will answer.
 static __always_inline int answer_arp(struct __sk_buff *skb, const struct guest *guest, const struct arp *request)
@@ -41,8 +49,8 @@ static __always_inline int answer_arp(struct __sk_buff *skb, const struct guest 
 	struct mac owner = {};
 	if (!resolve(guest->key.vni, request, &owner) && !resolve_server(skb, request, &owner))
 		return GO_ON;
-	if (same_mac(&owner, &guest->key.mac)) // an announcement: a reply would look like a conflict
-		return drop(DROP_BROADCAST);
+	if (same_mac(&owner, &guest->key.mac)) // a reply would look like a conflict
+		return may_be_news(skb, request) ? GO_ON : drop(DROP_BROADCAST);
 
 	struct {
 		struct ethernet ethernet;

@@ -28,9 +28,6 @@ struct right {
 
 TRIE(rights, struct right, __u8, 1 << 22);
 
-// By interface index: the host from which a VM is coming, or has just come.
-TABLE(came_from, __u32, __u32, 1 << 12);
-
 // An objection is the counter of a drop, or this.
 #define NO_OBJECTION 0
 

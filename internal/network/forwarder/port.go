@@ -76,13 +76,34 @@ func (f *Forwarder) Adopt(nic fleet.NIC, tap *os.File) (*Port, error) {
 }
 
 // Attach makes, or adopts, the port of an interface that is not Ferry's, such as
-// a container's veth. The host's own network stack no longer hears it.
+// a container's veth. The host's own network stack no longer hears it. An interface that was
+// renamed keeps its port, unless another has taken its name.
 func (f *Forwarder) Attach(ifname string, nic fleet.NIC) (*Port, error) {
 	link, err := f.links.LinkByName(ifname)
+	if earlier := f.findUnadoptedLink(nic); earlier != nil && err != nil {
+		link, err = earlier, nil
+	} else if earlier != nil && earlier.Attrs().Index != link.Attrs().Index {
+		if err := (&Port{f: f, nic: nic, ifindex: uint32(earlier.Attrs().Index), tap: noTAP}).Close(); err != nil {
+			return nil, err
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("find interface %s: %w (make it on the host first)", ifname, err)
 	}
 	return f.attachLink(link, nic)
+}
+
+// findUnadoptedLink returns the interface that an earlier agent attached for a NIC, or nil.
+func (f *Forwarder) findUnadoptedLink(nic fleet.NIC) netlink.Link {
+	var port kernelPort
+	if f.kernel.Ports.Lookup(keyOf(location.KeyOf(nic)), &port) != nil {
+		return nil
+	}
+	link, err := f.links.LinkByIndex(int(port.Ifindex))
+	if _, adopted := f.connected.Load(port.Ifindex); err != nil || adopted || isOwnTAP(link) {
+		return nil
+	}
+	return link
 }
 
 func (f *Forwarder) attachLink(link netlink.Link, nic fleet.NIC) (*Port, error) {

@@ -138,6 +138,9 @@ TABLE(given, __u32, __u64, 1 << 12); // how many frames each port has been given
 TRIE(routes6, struct key6, struct ip6, 1 << 20);
 TRIE(addresses6, struct address6, struct mac, 1 << 20);
 
+// By interface index: the host from which a VM is coming, or has just come.
+TABLE(came_from, __u32, __u32, 1 << 12);
+
 // No program reads the next two. They are what one agent must tell the next.
 
 // The one entry exists once a reflector has sent all the routes.
