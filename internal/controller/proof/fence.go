@@ -68,7 +68,7 @@ func (p *Prover) checkFence(ctx context.Context, names []string, destination str
 		}
 		// If one of these missed its next poll, the command would take it for powered off.
 		if hasCopy && h.Name == destination {
-			return outcome.Refusef("%s holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, names[0])
+			return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, names[0])
 		} else if h.Down && (hasCopy || mayRunAnywhere && !h.Vouched) {
 			return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry host up %[1]s", h.Name)
 		}
