@@ -11,3 +11,4 @@ Fixed. An independent review of clients found it.
 **Cost.** One broadcast for each announcement, within the VM's limit.
 
 **Test.** `TestAVMsAnnouncementReachesItsTenant`, which failed without the fix.
+One row of `TestAVMCannotBreakIn` required the drop, and now has a probe.

@@ -33,7 +33,7 @@ func TestAVMCannotBreakIn(t *testing.T) {
 		{"ARP cut short", isAt(attacker, vm)[:30], "malformed"},
 		{"a broadcast from another's IP", slices.Concat(broadcast[:], datagram(asClient(attacker.MAC, client.IP), vm, 0)[6:]), "forged_ip"},
 		{"announcing another's IP", whoHas(asClient(attacker.MAC, client.IP), client.IP), "forged_ip"},
-		{"announcing itself", whoHas(attacker, attacker.IP), "broadcast"},
+		{"probing for its own IP", whoHas(asClient(attacker.MAC, netip.IPv4Unspecified()), attacker.IP), "broadcast"},
 		{"another tenant's VM on its host", datagram(attacker, stranger, 0), "no_route"},
 		{"its host's own address", datagram(attacker, asClient(fleet.MAC{2, 0, 0, 0, 0, 200}, netip.MustParseAddr("10.0.0.1")), 0), "no_route"},
 	}
