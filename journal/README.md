@@ -589,10 +589,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
 | [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Open. |
-| [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Open. |
+| [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
 | [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
-| [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Open. |
-| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Open. |
+| [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |
+| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed. |
 | [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |
 | [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
 | [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
@@ -625,6 +625,12 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 968: revoking the last controller ends the control plane](bug-968-revoking-the-last-controller.md) | Fixed. |
 | [Bug 969: a standby resets a watcher's stream](bug-969-a-watcher-at-a-standby.md) | Fixed. |
 | [Bug 971: events mislead about failures, tenants and wipes](bug-971-events-that-mislead.md) | Fixed. |
+| [Bug 900: a host that answers a fence's poll, and misses the next, is fenced with no probe](bug-900-a-fence-without-a-probe.md) | Fixed. |
+| [Bugs 901 and 902: a firewall's rejection is taken for the wrong machine's](bug-901-a-firewall-rejects-probes.md) | Fixed. |
+| [Bug 966: a replaced router is unreachable until guests' ARP entries expire](bug-966-a-dropped-announcement.md) | Fixed. |
+| [Bug 967: a deleted external VM keeps its port](bug-967-a-renamed-interface.md) | Fixed. |
+| [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
+| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
 
 ## Writing an entry
 

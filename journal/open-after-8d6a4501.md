@@ -50,12 +50,7 @@ These came while the gate shared its cores with other labs. Their causes are not
 
 - A base that is named by `..` behind a linked directory is copied from the wrong place, and the move then aborts.
 - A drain once left a stopped transient domain with a local disk, and did not name it.
-- An agent that answers a fence's poll, and misses the next, may be fenced with no probe.
-- After a restart of the store, a host that is passed over may not be sent the route of a VM whose new host is silent.
-- A router's interface that has configured an IPv6 address by itself may be refused after its host reboots.
-- A firewall that rejects probes may make a dead host impossible to fence.
 - A drain may find no host for [a stopped guest with both a local disk and a large MTU](bug-805-refused-while-an-agent-restarts.md).
 - A rollout that repeats a job's id with other preferred or avoided places may be refused by `AddsTerms`.
-- The list of hosts that take pushed routes may be wrong if leaders alternate during a rotation of the authority.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
 - The entry on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) has more.
