@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -68,7 +69,7 @@ func (b *Backlog) borrowQueues(pid int, name string) error {
 }
 
 // Watch is Borrow for a guest that still runs. It also notes the frames that are queued for the guest,
-// until Close. It does not delay them.
+// until Close. It does not delay them, but a guest that is behind may get a few out of order.
 func (t TAP) Watch(pid int) (*Backlog, error) {
 	b, err := t.Borrow(pid)
 	if err != nil {
@@ -84,7 +85,35 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 		b.captures = append(b.captures, c)
 		b.reads = append(b.reads, watchReads(pid, b.numbers[queue], b.vhost))
 	}
+	if !b.runsEmpty() {
+		_ = b.requeue(b.takeUncaptured) // a full queue drops frames anyway
+	}
 	return b, nil
+}
+
+// runsEmpty reports whether each queue is empty at some time within catchUpTime.
+func (b *Backlog) runsEmpty() bool {
+	behind := slices.Clone(b.queues)
+	for end := time.Now().Add(catchUpTime); ; time.Sleep(catchUpLookEvery) {
+		behind = slices.DeleteFunc(behind, func(queue int) bool {
+			look := []unix.PollFd{{Fd: int32(queue), Events: unix.POLLIN}}
+			_, err := unix.Poll(look, 0)
+			return err == nil && look[0].Revents&unix.POLLIN == 0
+		})
+		if len(behind) == 0 || time.Now().After(end) {
+			return len(behind) == 0
+		}
+	}
+}
+
+// takeUncaptured empties the queues and their histories. QEMU may yet swallow a frame that was queued
+// before the captures began, so each must pass them once.
+func (b *Backlog) takeUncaptured() [][]byte {
+	frames := slices.Concat(b.readQueues()...)
+	for _, c := range b.captures {
+		c.takeHistory()
+	}
+	return frames
 }
 
 // HandOver writes the waiting frames back into the TAP, in order, for the forwarder to send after
@@ -93,7 +122,7 @@ func (b *Backlog) HandOver() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var errs []error
-	for _, frame := range b.takeFrames(0) {
+	for _, frame := range b.withoutDecoys(b.takeFrames(0)) {
 		_, err := unix.Write(b.queues[0], frame)
 		errs = append(errs, err)
 	}
@@ -112,6 +141,11 @@ func (b *Backlog) PutBack() error {
 	if !slices.ContainsFunc(b.reads, func(w readWatcher) bool { return w.readsSinceStop() > kept }) {
 		return nil
 	}
+	return b.requeue(func() [][]byte { return b.takeFrames(kept) })
+}
+
+// requeue queues the frames that take returns for the guest. It calls take only once it can do that.
+func (b *Backlog) requeue(take func() [][]byte) error {
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -121,7 +155,7 @@ func (b *Backlog) PutBack() error {
 		return err
 	}
 	var errs []error
-	for _, frame := range b.takeFrames(kept) {
+	for _, frame := range b.withoutDecoys(take()) {
 		header := make([]byte, captureHeader)
 		copy(header, frame[:b.headerSize])
 		errs = append(errs, unix.Sendto(fd, append(header, frame[b.headerSize:]...), unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Ifindex: b.index}))
@@ -138,7 +172,10 @@ func (b *Backlog) takeFrames(kept int) [][]byte {
 	}
 	histories := b.endCaptures()
 	waiting := b.readQueues()
-	frames := append(swallowed(histories, waiting, counts, kept, b.headerSize), slices.Concat(waiting...)...)
+	return append(swallowed(histories, waiting, counts, kept, b.headerSize), slices.Concat(waiting...)...)
+}
+
+func (b *Backlog) withoutDecoys(frames [][]byte) [][]byte {
 	return slices.DeleteFunc(frames, func(frame []byte) bool { return isDecoy(frame[b.headerSize:]) })
 }
 

@@ -47,6 +47,30 @@ func TestAPauseThatIsCalledOffLosesNoFrame(t *testing.T) {
 	}
 }
 
+// Bug 920. A guest that is seconds behind is paused while QEMU still reads frames from before its move.
+func TestAFrameFromBeforeTheWatchIsHandedOverOnce(t *testing.T) {
+	for _, queues := range []int{1, 4} {
+		for _, suspended := range []bool{false, true} {
+			t.Run(fmt.Sprint(queues, " queues, suspended: ", suspended), func(t *testing.T) {
+				must.Do(t, namespace.Fresh(func() error {
+					w := newWire(queues)
+					defer w.close()
+					w.send(100)
+					backlog := must.Get(w.tap.Watch(os.Getpid()))
+					defer backlog.Close()
+					if !suspended {
+						for _, queue := range w.device.Fds {
+							w.take(int(queue.Fd()), backlog.headerSize)
+							w.take(int(queue.Fd()), -1)
+						}
+					}
+					return errors.Join(w.tap.FeedDecoys(), w.handOver(backlog), w.check())
+				}))
+			})
+		}
+	}
+}
+
 // oneRead stands in for the counter of a QEMU that uses vhost-net.
 func oneRead() *readCounter {
 	event, kernel, _ := os.Pipe()
@@ -70,77 +94,102 @@ func newDevice(queues int) (*netlink.Tuntap, error) {
 	return device, netlink.LinkSetUp(device)
 }
 
-func pause(queues, beforeDecoys int, calledOff bool) error {
+// A wire is a TAP whose frames are numbered, and noted as they arrive.
+type wire struct {
+	device  *netlink.Tuntap
+	tap     TAP
+	host    int // a packet socket
+	sent    int
+	arrived []int
+}
+
+func newWire(queues int) *wire {
 	device := must.Get(newDevice(queues))
-	for _, queue := range device.Fds {
-		defer queue.Close()
-	}
-	tap := must.Get(Find("vnet0", fleet.MAC{}, queues))
-	backlog := must.Get(tap.Watch(os.Getpid()))
-	defer backlog.Close()
+	return &wire{device: device, tap: must.Get(Find("vnet0", fleet.MAC{}, queues)), host: must.Get(unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK, 0))}
+}
 
-	everyProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
-	host := must.Get(unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK, 0))
-	defer unix.Close(host)
-	sent := 0
-	send := func(count int) {
-		for range count {
-			_ = unix.Sendto(host, numbered(sent), 0, &unix.SockaddrLinklayer{Ifindex: tap.Index})
-			sent++
-		}
+func (w *wire) close() {
+	unix.Close(w.host)
+	for _, queue := range w.device.Fds {
+		queue.Close()
 	}
-	var arrived []int
+}
+
+func (w *wire) send(count int) {
+	for range count {
+		_ = unix.Sendto(w.host, numbered(w.sent), 0, &unix.SockaddrLinklayer{Ifindex: w.tap.Index})
+		w.sent++
+	}
+}
+
+// take reads a frame, and throws it away if header is negative.
+func (w *wire) take(fd, header int) bool {
 	buffer := make([]byte, 2000)
-	take := func(fd, header int) bool {
-		_, err := unix.Preadv2(fd, [][]byte{buffer}, -1, unix.RWF_NOWAIT)
-		if err == nil && header >= 0 {
-			arrived = append(arrived, int(binary.BigEndian.Uint32(buffer[header+40:])))
-		}
-		return err == nil
+	_, err := unix.Preadv2(fd, [][]byte{buffer}, -1, unix.RWF_NOWAIT)
+	if err == nil && header >= 0 {
+		w.arrived = append(w.arrived, int(binary.BigEndian.Uint32(buffer[header+40:])))
 	}
+	return err == nil
+}
 
-	send(100)
-	for _, queue := range device.Fds {
-		for take(int(queue.Fd()), backlog.headerSize) {
+// deliver gives the guest all that waits.
+func (w *wire) deliver(backlog *Backlog) {
+	for _, queue := range w.device.Fds {
+		for w.take(int(queue.Fd()), backlog.headerSize) {
 		}
 	}
-	send(beforeDecoys)
-	if err := tap.FeedDecoys(); err != nil {
-		return err
-	}
-	for _, queue := range device.Fds {
-		take(int(queue.Fd()), -1)
-	}
-	send(40)
+}
 
-	if calledOff {
-		backlog.vhost = true
-		for i := range backlog.reads {
-			backlog.reads[i] = oneRead()
-		}
-		if err := backlog.PutBack(); err != nil {
-			return err
-		}
-		for _, queue := range device.Fds {
-			for take(int(queue.Fd()), backlog.headerSize) {
-			}
-		}
-	} else {
-		if err := errors.Join(unix.Bind(host, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: tap.Index}), backlog.HandOver()); err != nil {
-			return err
-		}
-		for take(host, 0) {
-		}
+func (w *wire) handOver(backlog *Backlog) error {
+	everyProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
+	err := errors.Join(unix.Bind(w.host, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: w.tap.Index}), backlog.HandOver())
+	for w.take(w.host, 0) {
 	}
-	slices.SortStableFunc(arrived, func(a, b int) int { return a%flows - b%flows })
+	return err
+}
+
+// check fails unless each flow's frames have arrived once, and in order.
+func (w *wire) check() error {
+	slices.SortStableFunc(w.arrived, func(a, b int) int { return a%flows - b%flows })
 	var want []int
 	for flow := range flows {
-		for n := flow; n < sent; n += flows {
+		for n := flow; n < w.sent; n += flows {
 			want = append(want, n)
 		}
 	}
-	if !slices.Equal(arrived, want) {
-		return fmt.Errorf("of %d frames, these arrived, by flow: %v", sent, arrived)
+	if !slices.Equal(w.arrived, want) {
+		return fmt.Errorf("of %d frames, these arrived, by flow: %v", w.sent, w.arrived)
 	}
 	return nil
+}
+
+func pause(queues, beforeDecoys int, calledOff bool) error {
+	w := newWire(queues)
+	defer w.close()
+	backlog := must.Get(w.tap.Watch(os.Getpid()))
+	defer backlog.Close()
+
+	w.send(100)
+	w.deliver(backlog)
+	w.send(beforeDecoys)
+	if err := w.tap.FeedDecoys(); err != nil {
+		return err
+	}
+	for _, queue := range w.device.Fds {
+		w.take(int(queue.Fd()), -1)
+	}
+	w.send(40)
+
+	if !calledOff {
+		return errors.Join(w.handOver(backlog), w.check())
+	}
+	backlog.vhost = true
+	for i := range backlog.reads {
+		backlog.reads[i] = oneRead()
+	}
+	if err := backlog.PutBack(); err != nil {
+		return err
+	}
+	w.deliver(backlog)
+	return w.check()
 }

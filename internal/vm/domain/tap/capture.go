@@ -88,8 +88,8 @@ func (c *capture) recordOne(socket int) bool {
 	return true
 }
 
-// end returns the history, or nothing if frames come faster than they can be noted.
-func (c *capture) end() (history [][]byte) {
+// takeHistory returns the history and begins another. It returns nothing if frames come faster than they can be noted.
+func (c *capture) takeHistory() (history [][]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	raw, _ := c.socket.SyscallConn() // it is not nil
@@ -101,6 +101,15 @@ func (c *capture) end() (history [][]byte) {
 			}
 		}
 	})
+	c.history, c.held = nil, 0
+	return history
+}
+
+// end is takeHistory for the last time.
+func (c *capture) end() [][]byte {
+	history := c.takeHistory()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.ended = true
 	go c.socket.Close() // which takes milliseconds
 	return history

@@ -22,6 +22,10 @@ type readLog struct {
 // qemuBatch is how many frames QEMU reads before it attends to other work.
 const qemuBatch = 50
 
+// guestRing is how many frames a guest's ring holds by default. A longer run has been broken by a full ring, so its
+// length says nothing of QEMU's batches.
+const guestRing = 256
+
 func openReadLog(pid, fd int) (_ readWatcher, err error) {
 	const writeBackward = unix.CBitFieldMaskBit27
 	attr := unix.PerfEventAttr{Sample: 1, Sample_type: unix.PERF_SAMPLE_RAW, Bits: writeBackward}
@@ -50,7 +54,7 @@ func (l *readLog) readsSinceStop() int {
 		}
 		frames++
 	}
-	if frames%qemuBatch == 1 {
+	if frames <= guestRing && frames%qemuBatch == 1 {
 		return 1
 	}
 	// After a longer run the guest's ring was full, so the stop threw away the frame that was waiting for it.

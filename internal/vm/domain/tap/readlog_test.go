@@ -26,7 +26,7 @@ func TestTheFramesReadSinceAQueueWasLastEmptyAreCounted(t *testing.T) {
 		must.Get(unix.Read(to, frame))
 	}
 	for range 20 { // so that the ring wraps
-		for frames, want := range map[int]int{0: 0, 1: 1, 2: 2, qemuBatch + 1: 1, qemuBatch + 2: 2, 257: 2} {
+		for frames, want := range map[int]int{0: 0, 1: 1, 2: 2, qemuBatch + 1: 1, qemuBatch + 2: 2, 257: 2, 10*qemuBatch + 1: 2} {
 			if _, err := unix.Read(queue, frame); err != unix.EAGAIN {
 				t.Fatal("reading the empty queue gave", err)
 			}

@@ -1,5 +1,7 @@
 package tap
 
+import "time"
+
 const (
 	// queueFrames is how many frames wait for a paused guest, as in the TAP of one of Ferry's own.
 	queueFrames = 16384
@@ -23,4 +25,8 @@ const (
 
 	// captureBuffer lets the reader of the capture fall behind by 10 ms at 10 Gb/s.
 	captureBuffer = 12 << 20
+
+	// A guest is behind with its frames if a queue is not seen empty within catchUpTime. Both are guesses.
+	catchUpTime      = 50 * time.Millisecond
+	catchUpLookEvery = 500 * time.Microsecond
 )
