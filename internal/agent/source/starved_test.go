@@ -7,13 +7,11 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
+// Bug 791.
 func TestAMoveWithAnHourLeftOutlastsFiveSecondsWithoutItsSender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bug := knownbug.Expect(t, 791, "path has stopped carrying its pages")
-		defer bug.End()
 		began := time.Now()
 		now := Progress{Stage: control.Copying, goal: fleet.GiB, Grant: control.Grant{
 			Mode: control.Finish, Rate: fleet.Gbit, Path: fleet.Gbit, Deadline: began.Add(time.Hour),
@@ -25,7 +23,7 @@ func TestAMoveWithAnHourLeftOutlastsFiveSecondsWithoutItsSender(t *testing.T) {
 				now.Sent = min(now.Sent+now.Grant.Rate.In(now.NewsEvery()), now.goal)
 			}
 			if err := watch.check(now, fleet.DefaultPolicy); err != nil {
-				bug.Fatalf("the move is given up after %v: %v", time.Since(began), err)
+				t.Fatalf("the move is given up after %v: %v", time.Since(began), err)
 			}
 		}
 	})

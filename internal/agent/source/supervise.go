@@ -180,8 +180,8 @@ func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
 	if (now.Stage == control.Copying || now.Stage == control.CatchingUp) && !now.AtMemory { // a hot pass may have nothing to send
 		granted = now.Grant.Rate
 	}
-	needs := w.outlook.Needs(now.NewsEvery(), now.Sent, granted)
 	has := time.Until(now.Grant.Deadline)
+	needs := w.outlook.Needs(now.NewsEvery(), now.Sent, granted, has)
 	switch {
 	case needs <= has:
 		return nil

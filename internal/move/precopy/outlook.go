@@ -57,9 +57,9 @@ func NewOutlook(p Profile, policy fleet.Policy, path fleet.Rate) *Outlook {
 	return &Outlook{profile: p, policy: policy, path: path}
 }
 
-// Needs takes the time since the last call, all that has been sent, and the rate
-// that was granted meanwhile.
-func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.Rate) time.Duration {
+// Needs takes the time since the last call, all that has been sent, the rate that was
+// granted meanwhile, and the time until the deadline.
+func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.Rate, left time.Duration) time.Duration {
 	o.starved += elapsed
 	if (sent - o.sent).Per(elapsed) >= min(granted, o.path)*starvedShare {
 		o.starved, o.starvedFrom = 0, sent
@@ -69,8 +69,14 @@ func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.R
 	if c := o.profile.Compression; c.Pays() {
 		rate *= fleet.Rate(hopedRatioFactor * c.Ratio)
 	}
-	if o.starved >= starvedAfter {
+	if o.starved >= patience(left) {
 		rate = (sent - o.starvedFrom).Per(o.starved)
 	}
 	return rate.Time(o.profile.NonZero-sent) + Closing(o.profile, o.policy)
+}
+
+// patience is how long a shortfall must last before it is expected to go on. A host that is short of
+// CPU sends nothing for seconds, and a move with time to spare does better to wait than to start over.
+func patience(left time.Duration) time.Duration {
+	return min(max(time.Duration(starvedShareOfTime*float64(left)), starvedAfter), starvedAtLatest)
 }

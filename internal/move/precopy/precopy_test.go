@@ -157,7 +157,7 @@ func TestOutlookNoticesASlowLinkAndNotASharedOne(t *testing.T) {
 	needs := func(gets fleet.Rate) (d time.Duration) {
 		o := NewOutlook(even(8*fleet.GiB, fleet.GiB, 0), policy(0), link)
 		for second := range time.Duration(5) {
-			d = o.Needs(time.Second, gets.In((second+1)*time.Second), link)
+			d = o.Needs(time.Second, gets.In((second+1)*time.Second), link, 30*time.Second)
 		}
 		return d
 	}

@@ -171,10 +171,13 @@ const (
 )
 
 // The outlook. Moves that share a link each get less than their grant, but not less
-// than starvedShare of it for starvedAfter: that is a link gone slow. Both are guesses.
+// than starvedShare of it for long: that is a link gone slow. Long is starvedShareOfTime of the
+// time that is left, from starvedAfter to starvedAtLatest. All are guesses.
 const (
-	starvedShare = 1.0 / 6
-	starvedAfter = 3 * time.Second
+	starvedShare       = 1.0 / 6
+	starvedShareOfTime = 0.1
+	starvedAfter       = 3 * time.Second
+	starvedAtLatest    = 45 * time.Second
 )
 
 // The history. Except where bursts.md is named, these are guesses.
