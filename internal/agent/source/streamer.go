@@ -122,6 +122,8 @@ func (s *streamer) steer(rule *precopy.DowntimeRule, took time.Duration) error {
 	limits := domain.Limits{Watchdog: precopy.Watchdog(policy)}
 	stage := control.Copied
 	if grant.MayFinish() {
+		rule.Obey(policy)
+		rule.SetTimeLeft(timeToPause(grant, policy))
 		downtime, err := rule.After(took, policy)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package source
 import (
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -34,9 +35,10 @@ func (c *copier) getsTurnWithin(patience time.Duration) bool {
 }
 
 // timeToPause is how soon the pause must begin, since none may outlast the deadline.
-func (c *copier) timeToPause() time.Duration {
-	grant := c.progress.grant()
-	return time.Until(grant.Deadline.Add(-precopy.Closing(grant.Profile, c.planned)))
+func (c *copier) timeToPause() time.Duration { return timeToPause(c.progress.grant(), c.planned) }
+
+func timeToPause(grant control.Grant, policy fleet.Policy) time.Duration {
+	return time.Until(grant.Deadline.Add(-precopy.Closing(grant.Profile, policy)))
 }
 
 // awaitTurn reports the move as ready, and waits for no longer than rest.
