@@ -3,6 +3,7 @@ package localvm
 import (
 	"context"
 	"fmt"
+	"net/netip"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -107,9 +108,12 @@ func (c *Copy) agree(record handover.Record) error {
 	return c.port.Allow(label.Virtual)
 }
 
-func (c *Copy) advertise(sequence uint32) {
+func (c *Copy) advertise(sequence uint32) { c.AdvertiseAt(c.host.Self.Addr, sequence) }
+
+// AdvertiseAt tells the reflectors on which host the VM runs.
+func (c *Copy) AdvertiseAt(host netip.Addr, sequence uint32) {
 	for _, nic := range c.spec.NICs() {
-		if err := c.host.Routes.Advertise(location.At(nic, c.host.Self.Addr, sequence)); err != nil {
+		if err := c.host.Routes.Advertise(location.At(nic, host, sequence)); err != nil {
 			c.log.Warn("cannot install the VM's own route", "error", err)
 		}
 	}

@@ -30,7 +30,7 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 	check := m.newMemoryCheck()
 	h := &sourceHandover{
 		ctx: m.ctx, givenUp: m.copying, giveUp: m.giveUp, machine: machine, spec: m.spec, last: last, deadline: m.progress.grant().Deadline,
-		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
+		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, advertiseAt: m.vm.AdvertiseAt, check: check, requests: m.requests,
 		progress: &m.progress, stats: &m.stats, reached: m.reached, noteCalledOff: m.noteCalledOff, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),
 		reportDoubt: func() { m.reportDoubt(check) },
@@ -109,12 +109,13 @@ type sourceHandover struct {
 	last     lastPass
 	deadline time.Time // zero in a move that was adopted
 
-	vm         releasableVM
-	peer       *peer
-	learnRoute func(location.Route) error
-	check      memoryCheck
-	inbox      localvm.Inbox
-	requests   <-chan operatorRequest
+	vm          releasableVM
+	peer        *peer
+	learnRoute  func(location.Route) error
+	advertiseAt func(host netip.Addr, sequence uint32)
+	check       memoryCheck
+	inbox       localvm.Inbox
+	requests    <-chan operatorRequest
 
 	progress      *progress
 	stats         *trace.Report
@@ -126,6 +127,7 @@ type sourceHandover struct {
 	answer       stream.Message // the destination's latest
 	heardAt      time.Time      // when that came, or else when the handover began
 	redirectedAt time.Time
+	unadvertised netip.Addr // where packets are redirected to, until the reflectors have been told
 	calledOffAt  time.Time
 	inDoubtSince time.Time // zero unless the VM is in doubt
 }
@@ -202,7 +204,12 @@ func (h *sourceHandover) hear(message stream.Message) error {
 	case message.Word == handover.Resumed:
 		h.notePauseEnded()
 	}
-	return h.step(handover.Heard{Word: message.Word, Pause: message.Pause})
+	err := h.step(handover.Heard{Word: message.Word, Pause: message.Pause})
+	if message.Word == handover.Resumed && h.unadvertised.IsValid() {
+		h.advertiseAt(h.unadvertised, h.stats.Sequence) // the destination's way to the reflectors may be slow
+		h.unadvertised = netip.Addr{}
+	}
+	return err
 }
 
 func (h *sourceHandover) notePauseEnded() {
@@ -296,6 +303,7 @@ func (h *sourceHandover) redirect(to handover.Redirect) {
 	h.redirectedAt, h.stats.Sequence = time.Now(), to.Sequence
 	host, err := h.peer.resolve(h.ctx, to.Host)
 	if err == nil {
+		h.unadvertised = host.Addr
 		for _, nic := range h.spec.NICs() {
 			err = errors.Join(err, h.learnRoute(location.At(nic, host.Addr, to.Sequence)))
 		}

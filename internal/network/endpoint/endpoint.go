@@ -141,13 +141,15 @@ func (e *Endpoint) Run(ctx context.Context) {
 	links.Wait()
 }
 
-// Advertise installs a route to this host and tells the reflectors, now and in
-// every later session. It never waits for the network. The route is advertised
-// even if installing it fails.
+// Advertise installs a route and tells the reflectors. A route to this host is told
+// again in every later session; that of a VM which has just left is told once. It never
+// waits for the network. The route is advertised even if installing it fails.
 func (e *Endpoint) Advertise(r location.Route) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if old, ok := e.own[r.Key]; !ok || r.Beats(old) {
+	if r.Host != e.config.Addr {
+		e.queueOnLinks(r)
+	} else if old, ok := e.own[r.Key]; !ok || r.Beats(old) {
 		e.own[r.Key] = r
 		e.queueOnLinks(r)
 	}

@@ -209,7 +209,7 @@ func (l *link) appendUnsent(b []byte) []byte {
 	defer l.mu.Unlock()
 	var advertised []location.Route
 	for key, r := range l.unsent {
-		if _, here := l.own[key]; here {
+		if _, here := l.own[key]; here || r.Host != l.config.Addr {
 			advertised = append(advertised, r)
 		} else {
 			b = evpn.AppendWithdrawal(b, r)

@@ -173,7 +173,7 @@ func (g *registry) fact(rec record) (location.Route, bool) {
 // hear judges a route that the host at from has advertised.
 func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 	if claim.Host != from {
-		return rejected
+		return g.judgeSource(from, claim)
 	}
 	v := g.judge(claim, g.vms[claim.Key])
 	if v != parked {
@@ -192,6 +192,20 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 	return parked
 }
 
+// judgeSource takes a source's word that its VM runs on the destination of its open move. The
+// destination says the same, but its way here may be slow. A lying source harms only a VM that it holds.
+func (g *registry) judgeSource(from netip.Addr, claim location.Route) verdict {
+	rec := g.vms[claim.Key]
+	if rec.firm && from == g.hosts[rec.host] && !claim.Deleted() && g.endsOpenMove(claim, rec) {
+		return accepted
+	}
+	return rejected
+}
+
+func (g *registry) endsOpenMove(claim location.Route, rec record) bool {
+	return rec.next != "" && claim == rec.nic.at(g.hosts[rec.next], rec.sequence+1)
+}
+
 // judge takes a destination's word that the VM runs there. The move was
 // opened a whole copy earlier, so the mirror has it, and the route need not
 // wait for the store. The worst that a lying destination can do is to be one
@@ -200,7 +214,7 @@ func (g *registry) judge(claim location.Route, rec record) verdict {
 	switch {
 	case rec.host != "" && claim == rec.nic.at(g.hosts[rec.host], rec.sequence):
 		return accepted
-	case rec.next != "" && claim == rec.nic.at(g.hosts[rec.next], rec.sequence+1):
+	case g.endsOpenMove(claim, rec):
 		return accepted
 	case claim.Sequence < rec.sequence:
 		return rejected
