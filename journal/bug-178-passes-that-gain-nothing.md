@@ -36,6 +36,7 @@ Old and new code alternated on three cores of a busy machine.
 - To have the forecast play the stop rule itself. The two would agree by construction, but on the wasteful behaviour.
 - To shrink `max_silence` to the time that is left, in place of the refusal. That changes the rule for windows, which other tests hold.
 
-**What is left.** A domain's rule follows the forecast too, but still makes a pass for its turn, and does not hurry for its deadline: QEMU decides when it pauses. That was not measured.
+**Domains.** A relayed domain's rule follows the forecast, and hurries for its deadline. The rule of a domain that QEMU copies was never told the time left, and now is
+(`TestADomainThatQEMUCopiesAsksToPauseIfAnotherPassWouldEndTooLate`, which failed before). That was not played with a real QEMU. Such a domain still makes a pass while it waits for its turn, because QEMU's passes cannot be held.
 
 **Tests.** `precopy.TestTheStopRulePausesWhenTheForecastSays`, `precopy.TestAVMThatShouldConvergeIsNotPausedForOneSlowPass`, `job.TestAMoveIsRefusedIfItsPauseCouldNotBeginInTime` and `agent.TestAPauseThatHasBegunInTimeIsNotGivenUpForTheDeadline`.

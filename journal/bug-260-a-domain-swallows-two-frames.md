@@ -23,5 +23,4 @@ A pause that is called off now also puts the discarded frame back. It arrives af
 **Tests.** In `TestMovesOfADomainLoseNoRequest`, 5 of 12 moves lost a request before the fix. After it, none of 88,476 requests was lost or duplicated.
 The called-off pause has only a unit test.
 
-**Still seen on an overloaded machine.** At a load of about 100 on 32 cores, that test lost 2 of 135,570 requests, while its guest was 3.5 s behind. They were not traced, and the limit above would fit.
-The test is unchanged, but a lab now reserves more cores for a domain's requests.
+**Later.** That test lost two requests while its guest was 3.5 s behind. That was [bug 920](bug-920-frames-from-before-the-move.md).

@@ -19,8 +19,15 @@ A reflector sends a peer at most 16 KiB of those datagrams every 100 ms. An inde
 Those datagrams, and the controller's routes (bug 54), can overtake a session. An independent review found that a deleted VM's late route then took its successor's IP address, and its tombstone left nobody answering for that.
 The forwarder now gives the address back (`TestALateRouteOfADeletedVMDoesNotTakeItsSuccessorsAddresses`). That costs one more lookup for each new address, and one more reading of the routes as an agent starts.
 
-**Also open.** A route cannot arrive before it has crossed from its host to a reflector, nor before the reflectors' links have carried about 218 bytes to each endpoint. Promise 4 briefly named both as exceptions.
-An independent review found no proof that they cannot be fixed, since both come from the design: the source could tell the reflectors too, and hosts could pass on a route that a permit proves. Neither has been attempted.
+**A slow way from the new host** is fixed. An independent review found no proof that it could not be, and suggested that the source tell the reflectors too. A source now does that once, when it hears that the VM has resumed.
+A reflector takes its word only for the route that ends the open move, from the host that a firm record names. It parks no such claim. By then the destination advertises the same route, so no new route can come of this.
+In the audit's story `routes-slow-way`, routes took 33 to 40 ms behind a delay of 800 ms. In `TestARouteDoesNotWaitForItsHostsWayToTheReflectors` a route took 3 s before the fix.
+It costs one more update to each reflector for each move. A reflector of 8d6a4501 ignores that update. A lying source can now point its own VM's route at the move's destination too soon, as a lying destination always could.
+A route is still late if the ways from *both* hosts are slow.
+
+**Still open.** A route cannot arrive before the reflectors' links have carried about 218 bytes to each endpoint, which for 4,000 endpoints needs 14 Mb/s. The same review suggested that hosts pass on a route that a permit proves.
+A permit proves only that a move was allowed, and not that it committed, so any host that has read one could divert that VM's traffic. Reflectors would have to sign routes, and hosts would need a tree
+that mends itself within 500 ms. That has not been attempted.
 
 That review also found that, with no controller, turns on a very thin link could coincide. Each was promised relative to its own grant, and those are sent up to a second apart. Below 3 moves a second, each promise now
 keeps its distance from the others (`TestPromisedTurnsAreApartOnAVeryThinLink`).
@@ -37,8 +44,8 @@ endpoints of release 0.1 ignore those and the datagrams.
 For the way back: `TestRoutesDoNotWaitForASlowWayBack`, `TestASessionOpensOverASlowWayBack`, `session.TestOnlyTheSessionsPeerCanBypassIt` and `session.TestAKnockSparesASessionThatHasMissedNothing`.
 For a very thin link: `TestMovesAreNoCloserThanAVeryLowPaceAllows`, `TestAtAVeryLowPaceAHandoverWaitsForTheLastRoute`, `TestTurnsWaitOnlyAWhileForAPaceThatIsNotKnown`,
 `TestAVeryLowPaceDoesNotOutlastItsReflectors`, `TestARouteDoesNotWaitForTheRestOfAProbe`, `TestASweepThatFitsInAShapersBurstLetsNoRouteWait` and `TestTheFirstRouteOnAVeryThinLinkDoesNotWaitBehindTheProbe`. To time them, play [very-thin-link](../scenarios/very-thin-link.yaml) and
-[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestARouteDoesNotWaitForAReflectorsThinLink` and
-`TestARouteDoesNotWaitForItsHostsWayToTheReflectors` are expected to fail.
+[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestARouteDoesNotWaitForAReflectorsThinLink` is expected to fail.
+`TestASourceAdvertisesTheNewRouteOnlyOnceItsVMHasResumed` and `TestWhichRoutesTheLedgerBearsOut` cover the source's word.
 The tests on real sockets take off the time for which the machine stopped their process, if that was over 100 ms.
 
 An independent review found that the wait for the first turn began again with each answer that followed a missed one. If every other answer was late, a drain on a very thin link got one turn and no more.

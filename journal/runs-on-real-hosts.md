@@ -29,11 +29,11 @@ The destination's agent restarted, and turned both copies into spares, which las
 and their source gave them up as they staged, because the host did not answer. So each spare either expired, or was freed by `Stage`, which frees the spare of a launch
 that fails. We tried no fix: to keep that spare, the agent would have to know that the abandoned hypervisor can no longer write to it.
 
-## Bug 791, open: a starved source gives its moves up
+## Bug 791: a starved source gives its moves up
 
 Five moves in three runs aborted with "the move's path has stopped carrying its pages", four of them with over 18 minutes left. No path between the hosts was cut. The sources'
 one CPU was overloaded, and we suspect that `deadlineWatch` takes a sender that gets no CPU for a dead path. The VMs ran on, and the drains tried again, which cost the two
-drains that ran out of time some minutes. We tried no fix, and did not check whether 8d6a4501 does the same. [Its entry](bug-791-a-starved-source.md) has a test.
+drains that ran out of time some minutes. [Its entry](bug-791-a-starved-source.md) has the fix.
 
 ## The UEFI domain that killed its host
 
