@@ -588,7 +588,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
-| [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Open. |
+| [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
+| [Bug 920: a domain that is behind loses two requests in each move](bug-920-frames-from-before-the-move.md) | Fixed. |
 | [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
 | [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |

@@ -43,7 +43,7 @@ None of these loses a VM or its data.
 
 These came while the gate shared its cores with other labs. Their causes are not known.
 
-- In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, and once 3.5 s and lost two.
+- In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, [probably at its full queue](bug-920-frames-from-before-the-move.md).
 - In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
 
 ## Leads
