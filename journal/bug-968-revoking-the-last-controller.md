@@ -4,6 +4,8 @@
 
 **How it showed.** `ferry revoke` accepted both controllers in turn. Only a controller can let one join again, so no command worked. The runbook's way back for an intruder's revocations needs a restore.
 
+A controller that served its own revocation could also report a refusal, and record no event.
+
 **Cause.** `Revoke` guarded only against revoking its caller.
 
 **Fix.** A controller does not revoke itself, and answers `unavailable`, so that any client asks the next. A revocation therefore succeeds only through another controller that still works.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -70,6 +71,22 @@ func TestAStartOutlastsBothItsCallerAndItsLeader(t *testing.T) {
 	r.interrupt("vm start db --at r1", &r.onConfirmAbsent)
 	r.awaitRunning("db", "r1h0")
 	r.wantBoots("db@r0h0 db@r1h0")
+}
+
+// Bug 975.
+func TestAStartThatHasBegunOutlastsItsCaller(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm stop db")
+	caller, giveUp := context.WithCancel(r.Context())
+	defer giveUp()
+	r.onConfirmAbsent.Store("db", func() {
+		giveUp()
+		time.Sleep(200 * time.Millisecond) // for the controller to notice; if it has not, the test only proves less
+	})
+	r.runUntil(caller, "vm start db")
+	r.awaitRunning("db", "r0h0")
 }
 
 func TestAStartComesAfterAStopThatAnEarlierLeaderHasLeft(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -35,4 +36,21 @@ func TestATenantsHostsKnowOfAVirtualIPOnceItIsAllowed(t *testing.T) {
 	r.setDead("r1h0", true)
 	r.onLearn.Store("r1h0", func(*agentv1.LearnRequest) error { return errors.New("connection refused") })
 	r.expect(0, allow)
+}
+
+// Bugs 976 and 977.
+func TestAHostThatWasAwayHearsOfARevokedVirtualIP(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create lb --at r0h0 --virtual-ip 100.64.9.9")
+	r.setDead("r0h0", true)
+	r.await("the host is silent", func() bool { return strings.Contains(r.expect(0, "vm list lb"), "unknown") })
+	r.expect(0, "host down r0h0")
+	r.expect(0, "vm virtual-ip lb --allow 100.64.9.8")
+	r.expect(1, "vm virtual-ip lb --revoke 100.64.9.9", "may still hold the address", "ferry host evacuate r0h0 --fenced")
+
+	var told atomic.Bool
+	r.onReassert.Store("r0h0", func() { told.Store(true) })
+	r.setDead("r0h0", false)
+	r.await("the host has read the record", told.Load)
 }

@@ -70,8 +70,8 @@ func newPursuit(goal lifecycle.Goal) *pursuit {
 	return &pursuit{order: goal, goal: goal, booting: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
-// pursue tries until the goal is reached, or cannot be reached. Once a create or a reboot has
-// begun, it continues even if its caller gives up, so that no VM is left stopped by accident.
+// pursue tries until the goal is reached, or cannot be reached. Once a boot or a reboot has
+// begun, it continues even if its caller gives up, so that no VM is left stopped or lost by accident.
 func (d *Driver) pursue(call context.Context, p *pursuit) error {
 	timeout := p.goal.Grace + pursuitTimeout
 	if p.goal.Job != "" {
@@ -297,7 +297,7 @@ func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
 // storeGoal writes the pursuit's goal to the ledger. It must succeed before the pursuit's first
 // change, and before a reboot boots the VM.
 func (d *Driver) storeGoal(ctx context.Context, p *pursuit) error {
-	if p.goal.IsReboot() {
+	if p.goal.Running {
 		p.detach()
 	}
 	p.begun = true

@@ -27,6 +27,8 @@ type Editor struct {
 	*leader.Term
 	proof  *proof.Prover
 	mender *repair.Mender
+
+	telling sync.Map // by VM: a *context.CancelFunc for its keepTellingHost
 }
 
 // New returns the Editor of a term.

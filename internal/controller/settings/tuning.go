@@ -11,3 +11,6 @@ const (
 	// change. Each needs one call to the store.
 	announcePolicyTimeout = 2 * time.Second
 )
+
+// tellAgainInterval is how often a host is tried that has missed a change of virtual IPs. It is a guess.
+const tellAgainInterval = time.Second

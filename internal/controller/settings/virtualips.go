@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // SetVirtualIPs changes the VMs' records, and then has their hosts read them. Repeating
@@ -50,7 +51,7 @@ func (e *Editor) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualIPsRe
 			return err
 		})
 	})
-	errObey := e.enforceVirtualIPs(ctx, changed)
+	errObey := e.enforceVirtualIPs(ctx, changed, len(req.Revoke) > 0)
 	if len(req.Allow) > 0 && len(changed) > 0 {
 		errObey = cmp.Or(errObey, e.spreadVirtualIPs(ctx, changed[0].VNI))
 	}
@@ -114,18 +115,51 @@ func (e *Editor) recordVirtualIPs(ctx context.Context, names []string, change ad
 
 // enforceVirtualIPs fails unless every host obeys, because one that has not heard of a
 // revocation goes on letting its VM hold the address.
-func (e *Editor) enforceVirtualIPs(ctx context.Context, vms []fleet.VM) error {
+func (e *Editor) enforceVirtualIPs(ctx context.Context, vms []fleet.VM, revokes bool) error {
 	ctx, cancel := context.WithTimeout(ctx, virtualIPsTimeout)
 	defer cancel()
 	return leader.ForEach(vms, func(_ int, vm fleet.VM) error {
-		if host, _ := e.Fleet.Host(vm.Host); vm.Stopped || !host.HasAgent() {
-			return nil // a stopped VM's host reads the record when it starts the VM
+		if host, _ := e.Fleet.Host(vm.Host); host.Down && host.Report.Silent() && !vm.Stopped {
+			go e.keepTellingHost(vm.Name)
+			if !revokes || e.Fleet.IsFenced(vm.Host) {
+				return nil
+			}
+			return outcome.Failf("the ledger has the change, but %s may still hold the address on %s, which is declared down\n  try: confirm that %[2]s is powered off, and run ferry host evacuate %[2]s --fenced", vm.Name, vm.Host)
 		}
-		if err := e.HaveRecordRead(ctx, vm); connect.CodeOf(err) != connect.CodeNotFound { // a host with no copy has no port
-			return outcome.FromAgent("the ledger has the change, but Ferry cannot yet apply it to "+vm.Name, vm.Host, err)
+		err := e.tellHost(ctx, vm)
+		if err != nil {
+			go e.keepTellingHost(vm.Name)
 		}
-		return nil
+		return outcome.FromAgent("the ledger has the change, but Ferry cannot yet apply it to "+vm.Name, vm.Host, err)
 	})
+}
+
+func (e *Editor) tellHost(ctx context.Context, vm fleet.VM) error {
+	if host, _ := e.Fleet.Host(vm.Host); vm.Stopped || !host.HasAgent() {
+		return nil // a stopped VM's host reads the record when it starts the VM
+	}
+	ctx, cancel := context.WithTimeout(ctx, virtualIPsTimeout)
+	defer cancel()
+	if err := e.HaveRecordRead(ctx, vm); connect.CodeOf(err) != connect.CodeNotFound { // a host with no copy has no port
+		return err
+	}
+	return nil
+}
+
+// keepTellingHost goes on until the VM's host has obeyed, the VM has gone, or the term has ended.
+func (e *Editor) keepTellingHost(name string) {
+	ctx, stop := context.WithCancel(e.Ctx)
+	defer stop()
+	if stopEarlier, found := e.telling.Swap(name, &stop); found {
+		(*stopEarlier.(*context.CancelFunc))()
+	}
+	defer e.telling.CompareAndDelete(name, &stop)
+	for wait.For(ctx, tellAgainInterval) {
+		vm, exists := e.Fleet.VM(name)
+		if host, _ := e.Fleet.Host(vm.Host); !exists || vm.Stopped || host.Report.Answered() && e.tellHost(ctx, vm) == nil {
+			return
+		}
+	}
 }
 
 // spreadVirtualIPs tells the tenant's other hosts, which until then drop a new holder's claims to its address.
