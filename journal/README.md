@@ -630,6 +630,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bugs 901 and 902: a firewall's rejection is taken for the wrong machine's](bug-901-a-firewall-rejects-probes.md) | Fixed. |
 | [Bug 966: a replaced router is unreachable until guests' ARP entries expire](bug-966-a-dropped-announcement.md) | Fixed. |
 | [Bug 967: a deleted external VM keeps its port](bug-967-a-renamed-interface.md) | Fixed. |
+| [Bug 975: an interrupted start leaves its VM `lost`](bug-975-an-interrupted-start.md) | Fixed. |
+| [Bug 976: a host that was away keeps a revoked virtual IP](bug-976-a-virtual-ip-on-an-absent-host.md) | Fixed. |
 | [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
 | [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
 
