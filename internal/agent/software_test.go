@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -19,5 +21,17 @@ func TestOnlyABootsFirstAgentJudgesWhetherTheHostHasCrashed(t *testing.T) {
 				t.Errorf("shut down: %v; agent %d finds %+v", shutDown, i, boot)
 			}
 		}
+	}
+}
+
+func TestACrashIsNoticedAlthoughTheAgentHadBeenStopped(t *testing.T) {
+	bug := knownbug.Expect(t, 689, "passes for a shutdown")
+	defer bug.End()
+	note := filepath.Join(t.TempDir(), "note")
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	beginRun(note).end(stopped, slog.Default())
+	if !findBoot(t.TempDir(), beginRun(note).afterStop, slog.Default()).Unclean {
+		bug.Error("the crash passes for a shutdown")
 	}
 }

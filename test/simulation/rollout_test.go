@@ -75,7 +75,7 @@ func (w *world) orderRollout(d dice) {
 
 func (w *world) giveRollout(d dice, deadline time.Duration) *campaign {
 	c := &campaign{ran: map[string]int{}, running: map[string]bool{}, RolloutOrder: &ferryv1.RolloutOrder{
-		Id: fmt.Sprint(rolloutPrefix, len(w.campaigns)), All: true, AtOnce: int32(1 + d.IntN(2)), Deadline: durationpb.New(deadline), Command: "reboot",
+		Id: fmt.Sprint(rolloutPrefix, len(w.campaigns)), All: true, AtOnce: int32(1 + d.IntN(2)), Deadline: durationpb.New(deadline), Command: "reboot", HardReset: true,
 	}}
 	w.campaigns = append(w.campaigns, c)
 	// For the other rules, a rollout is a drain of every rack that may or may not be under way.

@@ -177,6 +177,34 @@ func TestASilentHostGetsTheRouteOfAVMWhoseHostHasBeenSilentSinceARestart(t *test
 	})
 }
 
+// An oldAgent says how its last run ended, but not how its host's last boot did.
+type oldAgent struct {
+	agentv1.AgentServiceClient
+	afterStop bool
+}
+
+func (a oldAgent) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	status, err := a.AgentServiceClient.Status(ctx, req)
+	if err == nil {
+		status.Msg.Run, status.Msg.AfterStop, status.Msg.Software = 1, a.afterStop, &agentv1.Software{Boot: "second"}
+	}
+	return status, err
+}
+
+// Bug 689.
+func TestACrashIsNoticedUnderAnAgentOfTheLastRelease(t *testing.T) {
+	onStage(t, nil, func(t *testing.T, s *stage) {
+		hosts := s.watchThrough(func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
+			return oldAgent{agent, host != "r0h0"}
+		})
+		for _, h := range hosts.Hosts("") {
+			if h.Report.Software.UncleanBoot != (h.Name == "r0h0") {
+				t.Errorf("%s counts as having crashed: %v", h.Name, h.Report.Software.UncleanBoot)
+			}
+		}
+	})
+}
+
 func TestABackupShowsNoSecretOfADomain(t *testing.T) {
 	onStage(t, nil, func(t *testing.T, s *stage) {
 		const password = "opensesame"
