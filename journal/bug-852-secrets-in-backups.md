@@ -19,3 +19,4 @@ A rollout's command is still in the clear.
 
 **Tests.** `TestABackupShowsNoSecretOfADomain`, which was marked to fail, and `TestOnlyTheControlPlanesKeysOpenABackupsDefinitions`, which restores on new machines after two rotations.
 The tests of stored data open earlier releases' backups.
+The new test passed 20 runs under load.

@@ -13,3 +13,4 @@ Trusting the disk's agent instead was considered. It cannot see what was done wh
 Every machine that answers has the same bytes in both runs, and in the second a boot would lose writes. The census also waits if only one controller has restarted, since that one may have led.
 
 **Test.** `TestARestartOfTheStoreAloneHoldsUpNoLocalDisk`, which was marked to fail. It now runs the controller's backup too, and checks that a later restart does not hide a controller's. It failed without the fix.
+It passed 20 runs under load.

@@ -12,3 +12,4 @@ Fixed. An independent review of [the fence](bug-640-a-false-fence.md) gave the l
 **Cost.** `vm start` and `vm delete` refuse a needless `--fenced` for a VM on a host that is declared down and answers.
 
 **Test.** `TestNoHostIsFencedThatHasJustAnswered`. Both its cases failed without the fix.
+It passed 20 runs under load.

@@ -10,5 +10,5 @@ Fixed. An independent review of clients found it.
 
 **Cost.** One broadcast for each announcement, within the VM's limit.
 
-**Test.** `TestAVMsAnnouncementReachesItsTenant`, which failed without the fix.
+**Test.** `TestAVMsAnnouncementReachesItsTenant`, which failed without the fix, and passed 20 runs under load.
 One row of `TestAVMCannotBreakIn` required the drop, and now has a probe.

@@ -1,6 +1,6 @@
 # The leads of the reviews of clients and of routes
 
-Independent reviews left these leads. Each test below failed before its fix. They run daemons in one process, or a forwarder in a namespace.
+Independent reviews left these leads. Each test below failed before its fix. They run daemons in one process, or a forwarder in a namespace. Those of bugs 904 and 906 to 909 passed 20 runs under load.
 
 | Bug | What happened | Cause and fix | Test |
 | --- | --- | --- | --- |
