@@ -13,7 +13,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
-| [the rest of 689](bug-689-a-crash-passes-for-a-reboot.md) | 2 | By reading, a crash passes for a command's reboot if the agent is of 8d6a4501, or had been stopped by hand. | That agent reports no crash. |
 | [the rest of 542](bug-542-a-stopped-vm-cannot-start.md) | 3 | A drain gives a stopped VM to a host that cannot start it, if no host can. | The place must be emptied. |
 | [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | By design, the order outranks a later drain's hold. |
 | [the rest of 667](bug-667-a-restart-in-vain.md) | 3 | A dry run plans a restart that the drain then refuses, because the domain's disk cannot follow. | Only the restart itself checks the copy. |
