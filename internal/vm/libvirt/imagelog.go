@@ -91,7 +91,7 @@ func (u User) lastMark(path string) (mark string, err error) {
 		return "", err
 	}
 	// QEMU ignores a failed write. See journal/bug-694-a-log-that-cannot-be-written.md.
-	if time.Duration(stat.Ctim.Nano()-stat.Mtim.Nano()) > timesDiffer {
+	if !closingEntry.Match(tail) && time.Duration(stat.Ctim.Nano()-stat.Mtim.Nano()) > timesDiffer {
 		return "", fmt.Errorf("the owner, mode or attributes of %s have changed since its last entry, so QEMU may have been unable to write it", path)
 	}
 	for entry := range strings.Lines(string(tail)) {
@@ -167,6 +167,9 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 	defer lockLog(uuid.UUID(domain.UUID).String())()
 	before, err := c.Definition(domain)
 	host, errHost := c.thisHost()
+	if virt.IsNotFound(err) && errHost == nil {
+		_ = host.user.closeLog(l.Adoptions.imageLog(uuid.UUID(domain.UUID).String())) // or the log stays as good as it was
+	}
 	if err := cmp.Or(err, errHost); err != nil {
 		return ImageLog{}, err
 	}
@@ -302,7 +305,7 @@ func (l ImageLogger) markAt(path string, host thisHost, domain virt.Domain, d *D
 	mark = rand.Text()
 	var err error
 	if d.run() == 0 {
-		err = host.user.look(func() error { return writeNewFile(path, fmt.Sprintf("shut off %q\n", markPrefix+mark)) })
+		err = host.user.look(func() error { return writeNewFile(path, closingEntryOf(mark)) })
 	} else {
 		err = loggingQEMU{host, domain, pid}.start(path, mark)
 	}
