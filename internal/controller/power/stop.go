@@ -52,28 +52,6 @@ func (d *Driver) awaitTakeBack(ctx context.Context, name string) error {
 	}
 }
 
-// firstSaveTimeout is a guess. A host reads a domain's local base images when it first describes it.
-const firstSaveTimeout = 2 * time.Minute
-
-// saveBeforeStop stores a domain's definition, since libvirt forgets a transient domain as it ends.
-// Only the first save may hold the stop up.
-func (d *Driver) saveBeforeStop(ctx context.Context, vm fleet.VM) error {
-	if vm.Hypervisor != fleet.Libvirt {
-		return nil
-	}
-	stored, err := d.storedDefinition(ctx, vm)
-	if host, _ := d.Fleet.Host(vm.Host); err == nil && stored != nil || !host.Report.Answered() || host.Report.CopyOf(vm.Name) == nil {
-		d.SaveArrival(ctx, vm)
-		return nil
-	}
-	saving, cancel := context.WithTimeout(ctx, firstSaveTimeout)
-	defer cancel()
-	if _, err := d.saveDefinition(saving, vm, false); err != nil && !outcome.IsRefusal(err) { // a host that refuses will never show one
-		return outcome.Refusef("%s was left running, because Ferry has no copy of its definition yet: %s\n  try: again later, or virsh shutdown %[1]s on %[3]s", vm.Name, outcome.MessageOf(err), vm.Host)
-	}
-	return nil
-}
-
 // shutDown has the VM's host end its copy.
 func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
 	defer func() {
