@@ -601,6 +601,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 942: a QEMU whose log has its process ID in the name gets no log of images](bug-942-a-log-with-a-process-id.md) | Fixed. |
 | [Bug 943 (K11): wrong bytes that no check sees](bug-943-bytes-that-no-check-sees.md) | Open. |
 | [Bug 963: an evacuation drops a transient domain's edits](bug-963-an-edit-of-a-transient-domain.md) | Fixed. |
+| [Bug 962: a stop just after a snapshot loses a transient domain's definition](bug-962-a-stop-just-after-a-snapshot.md) | Fixed. |
+| [Bug 965: `chown -R` keeps a stopped transient domain from starting](bug-965-a-chown-of-a-stopped-domains-log.md) | Fixed. |
+| [Bug 980: a drain cuts a domain's power for a pending `virsh reboot`](bug-980-a-restart-for-a-pending-reboot.md) | Fixed. |
 | [Bug 810: a stop loses a transient domain's definition](bug-810-a-stop-before-the-first-save.md) | Fixed. |
 | [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
