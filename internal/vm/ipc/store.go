@@ -42,6 +42,18 @@ func (s *DescriptorStore) Empty() {
 	_, _, _ = unix.Recvfrom(s.out.Fd(), make([]byte, 1), unix.MSG_DONTWAIT) // fails only if it is empty
 }
 
+// finishPut drops the old contents that a process has left if it died inside Put.
+func (s *DescriptorStore) finishPut() {
+	for {
+		first, _, errFirst := unix.Recvfrom(s.out.Fd(), make([]byte, 1), unix.MSG_PEEK|unix.MSG_TRUNC|unix.MSG_DONTWAIT)
+		all, errAll := unix.IoctlGetInt(s.out.Fd(), unix.SIOCINQ)
+		if errFirst != nil || errAll != nil || all <= first {
+			return
+		}
+		s.Empty()
+	}
+}
+
 // HasMessage reports whether a socket has input. It fails if the socket has been closed.
 func HasMessage(socket *os.File) (bool, error) {
 	raw, err := socket.SyscallConn()
@@ -60,6 +72,7 @@ var ErrEmptyStore = errors.New("the store of descriptors is empty")
 // files, and leaves the contents as they are. It does not trust the process that has kept the store.
 func OpenDescriptorStore(file *os.File, message any) (*DescriptorStore, Descriptors, error) {
 	const mostFiles = 253 // that the kernel takes in one message
+	(&DescriptorStore{out: &Conn{file: file}}).finishPut()
 	data, control := make([]byte, maxMessage), make([]byte, unix.CmsgSpace(unix.SizeofUcred)+unix.CmsgSpace(4*mostFiles))
 	n, controlSize, flags, _, err := unix.Recvmsg(Descriptor(file), data, control, unix.MSG_PEEK|unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
 	switch {

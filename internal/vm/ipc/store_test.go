@@ -26,3 +26,20 @@ func TestAStoreIsNotBelievedOnceAnotherUserHasFilledIt(t *testing.T) {
 		t.Errorf("the store has %q, %v", message, err)
 	}
 }
+
+// Bug 867.
+func TestAStoreIsNotLeftBehindByADeathInMidPut(t *testing.T) {
+	dead := must.Get(NewDescriptorStore())
+	must.Do(t, dead.Put("first", nil))
+	var files Descriptors
+	files.Add(dead.in.Fd())
+	must.Do(t, dead.in.send("second", files))
+	for _, step := range []struct{ want, next string }{{"second", "third"}, {"third", "fourth"}} {
+		var message string
+		s, _, err := OpenDescriptorStore(dead.File(), &message)
+		if err != nil || message != step.want {
+			t.Fatalf("the store has %q, want %q: %v", message, step.want, err)
+		}
+		must.Do(t, s.Put(step.next, nil))
+	}
+}

@@ -96,7 +96,9 @@ func (o Orphan) Adopt() (*Copy, error) {
 	case err != nil:
 		return nil, err
 	}
-	return newCopy(t, g, shared), nil
+	c := newCopy(t, g, shared)
+	_ = c.EndTracking() // the supervisor's keeper cannot tell that its agent is new; a stuck keeper hears this later
+	return c, nil
 }
 
 // join connects to a keeper that runs, and waits for its greeting until ctx ends.

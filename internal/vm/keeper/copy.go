@@ -70,7 +70,7 @@ type Copy struct {
 	mu       sync.Mutex // one call at a time
 	tie                 // changes only once the copy has run
 	replaced func(error)
-	overdue  bool   // the last request was given up, and its reply has yet to be read
+	overdue  int    // how many requests were given up whose replies have yet to be read
 	died     string // how, once the keeper has said so
 }
 
@@ -276,7 +276,7 @@ func (c *Copy) Close() error {
 	c.letGo()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.overdue = false
+	c.overdue = 0
 	c.guard.stop()
 	ipc.CloseAll([]*os.File{c.Memory().File, c.Memory().Faults, c.tap})
 	return c.tie.Close()
@@ -314,15 +314,18 @@ func (o op) mayGiveUp() bool {
 	return o == opState || o == opPrepare || o == opPause || o == opThrottle || o == opConsole || o.isAboutDisk()
 }
 
-// exchange never has more than one request outstanding, so no queue of old orders
-// builds up for a keeper that is stuck.
+// exchange lets no queue of old orders build up for a keeper that is stuck. Only the end of
+// tracking may wait behind an outstanding request, since nobody would ask for that again.
 func (c *Copy) exchange(q request, files []*os.File) (reply, []*os.File, error) {
 	mayGiveUp := q.Op.mayGiveUp()
-	if c.overdue {
+	for c.overdue > 0 {
 		if mayGiveUp && !ipc.Await(c.conn.Fd(), time.Now()) {
+			if q.Op == opEndTracking && c.overdue == 1 && c.conn.Send(q) == nil {
+				c.overdue++
+			}
 			return reply{}, nil, ErrNoAnswer
 		}
-		c.overdue = false
+		c.overdue--
 		if _, _, err := c.receive(); err != nil {
 			return reply{}, nil, err
 		}
@@ -332,7 +335,7 @@ func (c *Copy) exchange(q request, files []*os.File) (reply, []*os.File, error) 
 	}
 	c.conn.Expect()
 	if mayGiveUp && !ipc.AwaitFor(c.conn.Fd(), replyTimeout) {
-		c.overdue = true
+		c.overdue++
 		return reply{}, nil, ErrNoAnswer
 	}
 	return c.receive()

@@ -145,7 +145,9 @@ func (k *keeper) dropAgent() {
 		k.agent = nil
 	}
 	k.gate.abandon()
-	k.driver.EndTracking()
+	if !k.unattended { // or else the last keeper's agent may come back, and go on with its move
+		k.driver.EndTracking()
+	}
 	k.throttle.end()
 }
 

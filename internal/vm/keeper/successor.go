@@ -50,7 +50,7 @@ func (c *Copy) Replaced(tell func(error)) {
 
 // tieTo makes t the Copy's keeper. The caller holds the mutex, or has not shared the Copy yet.
 func (c *Copy) tieTo(t tie) {
-	c.tie, c.overdue = t, false
+	c.tie, c.overdue = t, 0
 	context.AfterFunc(c.open, t.conn.Shutdown)
 	go c.watch(t)
 }
