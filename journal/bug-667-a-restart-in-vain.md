@@ -10,9 +10,11 @@
 
 At first that left a disk on tmpfs. Such a disk ties its domain to a host, but the mover answers that there is no local disk to copy, and that passed for consent. It is now a refusal.
 
-**What stays.** The drain's own dry run still plans the restart. An agent of 8d6a4501 cannot be asked.
+The drain's own dry run then still planned the restart. A plan now makes the same check for each host that it tries (`jobs.CheckDisksCouldFollow`), so the drain is refused before it begins.
 
-**Cost.** Two more calls before such a restart.
+**What stays.** An agent of 8d6a4501 cannot be asked.
+
+**Cost.** Two more calls before such a restart, and two for each host that its plan tries.
 
 **Test.** `TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow` and `TestNoDomainIsShutDownForARestartIfItsDiskIsInMemory`.
 

@@ -9,8 +9,10 @@ Fixed. An independent review of the promises found it.
 **Fix.** While the source has not described the guest, an objection that names the guest's disk does not count (`mayBeSent`). The drain waits for the source,
 as it does for a domain, and the move makes the same check. Other objections count, as do all objections to a restart.
 
-**Cost.** Such a plan or dry run knows nothing of the disk. Its estimate leaves the copy out, and only the move finds that a destination lacks a shared disk, or room for a local one.
+A dry run first waits for such a source, until that has been silent for 10 s (`TestADryRunWaitsForAnAgentThatRestartsToCheckItsGuestsDisk`). A real drain does not, since that would hold up its other VMs.
+
+**Cost.** A plan that is made without the source knows nothing of the disk. Its estimate leaves the copy out, and only the move finds that a destination lacks a shared disk, or room for a local one.
 
 **Test.** `TestADiskIsNotMissingUntilItsSourceHasSaidWhatItSends` failed without the fix, and passed 20 times under load with it.
 
-**Lead.** `refuses` also offers a guest without its files. By reading, a drain finds no host for a stopped guest that has both a local disk and a large MTU.
+[Bug 864](bug-864-a-stopped-guest-with-a-large-mtu.md) was the same mistake for stopped guests.

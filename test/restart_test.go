@@ -119,6 +119,7 @@ func TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow(t *testing.T) {
 	image := l.localImage(here)
 	here.adopt(diskXML(image, "raw", "vda", ""), "--max-silence", "1ms", "--if-stuck", "restart")
 	here.sh("virsh define /dev/stdin <<'END'\n%s\nEND", domainXML("clone", diskXML(image, "raw", "vda", "<readonly/>")))
+	l.expect(3, "drain r0h0 --deadline 35s --dry-run")
 	if r := l.try("drain", "r0h0", "--deadline", "35s"); r.code == 0 || !strings.Contains(r.String(), "the domain clone uses") {
 		t.Error("the drain said:", r)
 	}
@@ -134,6 +135,7 @@ func TestNoDomainIsShutDownForARestartIfItsDiskIsInMemory(t *testing.T) {
 	l, here, _ := newLibvirtLab(t)
 	here.sh("mkdir -p %[1]s && mount -t tmpfs none %[1]s", libvirt.ImagesDir)
 	here.adopt(diskXML(l.localImage(here), "raw", "vda", ""), "--max-silence", "1ms", "--if-stuck", "restart")
+	l.expect(3, "drain r0h0 --deadline 35s --dry-run")
 	if r := l.try("drain", "r0h0", "--deadline", "35s"); r.code == 0 || !strings.Contains(strings.Join(strings.Fields(r.String()), " "), "only r0h0 has its disks") {
 		t.Error("the drain said:", r)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,6 +31,39 @@ func driveOf(d *agentv1.Drive) plan.Drive {
 		Shared: d == nil, ID: d.GetId(), Free: fleet.Bytes(d.GetFree()), Needs: fleet.Bytes(d.GetNeeds()), Has: fleet.Bytes(d.GetHas()),
 		Read: fleet.Rate(d.GetReadRate()), Write: fleet.Rate(d.GetWriteRate()), Flush: time.Duration(d.GetFlushNs()),
 	}
+}
+
+// agentRestartTime is how long a dry run waits for an agent that has just fallen silent. It is a guess.
+const agentRestartTime = 10 * time.Second
+
+// awaitSourcesOfDisks lets agents that are restarting come back. Only a guest's own host can say whether its disk moves.
+func (r *Runner) awaitSourcesOfDisks(draft *job.Job) {
+	sources := map[string]bool{}
+	for _, t := range draft.Tasks {
+		if t.VM.Guest.Disk != "" {
+			sources[t.From] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.term, agentRestartTime)
+	defer cancel()
+	wait.Do(slices.Sorted(maps.Keys(sources)), func(name string) {
+		for asked := false; ; asked = true {
+			host, _ := r.fleet.Host(name)
+			silent := host.Report.Silent()
+			if silent && (host.Down || time.Since(host.Report.Failing) > agentRestartTime) || asked && (!silent || !wait.For(ctx, tick)) {
+				return
+			}
+			r.fleet.Ask(ctx, name)
+		}
+	})
+}
+
+// hasLocalDisks asks the host of a stopped VM.
+func (r *Runner) hasLocalDisks(vm fleet.VM) bool {
+	ctx, cancel := context.WithTimeout(r.term, agentCallTimeout)
+	defer cancel()
+	answer, err := r.fleet.AgentOf(vm.Host).Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Stopped: []string{vm.Name}}))
+	return err == nil && answer.Msg.Disks[vm.Name] != nil
 }
 
 // askOfStoppedDisks finds the local disks of the stopped VMs that a drain or a return will take along.

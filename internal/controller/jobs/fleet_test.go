@@ -177,7 +177,7 @@ func (s *stage) elect() {
 func (s *stage) serveTerm(term context.Context, end func()) {
 	eventLog, err := events.Open(term, s.ledger, "controller0")
 	s.must(err)
-	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, noCheckpoints{}, eventLog, fastFabric{}, nil)
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, noCheckpoints{}, eventLog, fastFabric{}, s.reassign)
 	s.must(err)
 	s.events = eventLog
 	var running sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -24,7 +25,13 @@ func (a actor) Needs(_ context.Context, req *connect.Request[agentv1.NeedsReques
 	for _, vm := range req.Msg.Vms {
 		needs[vm] = []byte("{}")
 	}
-	return connect.NewResponse(&agentv1.NeedsResponse{Needs: needs}), nil
+	disks := map[string]*agentv1.LocalDisks{}
+	for _, vm := range req.Msg.Stopped {
+		if a.record(vm).Guest.Disk == localDisk {
+			disks[vm] = new(agentv1.LocalDisks)
+		}
+	}
+	return connect.NewResponse(&agentv1.NeedsResponse{Needs: needs, Disks: disks}), nil
 }
 
 func (a actor) Admit(_ context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
@@ -38,6 +45,13 @@ func (a actor) Admit(_ context.Context, req *connect.Request[agentv1.AdmitReques
 		}
 	}
 	return connect.NewResponse(&agentv1.AdmitResponse{Obstacles: obstacles, Relays: true}), nil
+}
+
+func (s *stage) reassign(_ context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+	if !terms.DryRun && to != "" {
+		s.edit(vm.Name, func(vm *fleet.VM) { vm.Host = to })
+	}
+	return nil
 }
 
 // Bug 805.
@@ -62,4 +76,32 @@ func TestADiskIsNotMissingUntilItsSourceHasSaidWhatItSends(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 805.
+func TestADryRunWaitsForAnAgentThatRestartsToCheckItsGuestsDisk(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.edit("a", func(vm *fleet.VM) { vm.Hypervisor, vm.Guest = fleet.QEMU, fleet.Guest{Disk: fixedDisk} })
+		s.with(func() { s.dead["r0h0"] = true })
+		time.AfterFunc(8*time.Second, func() { s.with(func() { s.dead["r0h0"] = false }) })
+		if job := s.submit(&ferryv1.Order{Drain: "r0h0", DryRun: true}); job.Outcome != ferryv1.Refused {
+			t.Errorf("the dry run has passed a disk that cannot move: %v", job)
+		}
+	})
+}
+
+// Bug 864.
+func TestADrainTakesAStoppedGuestWithALocalDiskAndALargeMTU(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.with(func() { s.copies = nil })
+		s.edit("a", func(vm *fleet.VM) {
+			vm.Stopped, vm.Hypervisor, vm.Guest = true, fleet.QEMU, fleet.Guest{Disk: localDisk, DiskID: "own"}
+			vm.Network = vm.Network.OrDefault()
+			vm.Network.MTU = 8000
+		})
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0h0"})
+		if job := s.expect("j", ferryv1.Drained); s.record("a").Host == "r0h0" {
+			t.Errorf("the guest has stayed: %v", job)
+		}
+	})
 }

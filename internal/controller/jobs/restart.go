@@ -2,6 +2,8 @@ package jobs
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -60,20 +62,41 @@ func (r *Runner) checkRestarts(pending *job.Admission, step job.Step) job.Step {
 			request.Vms, request.Needs[o.Task.VM.Name] = append(request.Vms, o.Task.VM.Name), o.Task.Needs
 		}
 		answer, err := r.fleet.AgentOf(host).Admit(ctx, connect.NewRequest(request))
-		mu.Lock()
-		defer mu.Unlock()
-		for _, o := range byHost[host] {
+		wait.Do(byHost[host], func(o job.Offer) {
+			var obstacle string
 			switch {
 			case err != nil:
-				pending.SetCompatibility(o, "its agent has not said whether it could boot the domain")
+				obstacle = "its agent has not said whether it could boot the domain"
 			case !answer.Msg.BootsDomains:
-				pending.SetCompatibility(o, "its agent is too old to boot a domain")
+				obstacle = "its agent is too old to boot a domain"
 			default:
-				pending.SetCompatibility(o, answer.Msg.Obstacles[o.Task.VM.Name])
+				obstacle = answer.Msg.Obstacles[o.Task.VM.Name]
 			}
-		}
+			if vm, _ := r.fleet.VM(o.Task.VM.Name); obstacle == "" && o.Task.DiskCopy > 0 {
+				if err := CheckDisksCouldFollow(ctx, r.reassign, vm, host); err != nil {
+					obstacle = err.Error()
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			pending.SetCompatibility(o, obstacle)
+		})
 	})
 	return step
+}
+
+// CheckDisksCouldFollow fails if either host would refuse the copy of a running domain's local disks once it is shut off.
+func CheckDisksCouldFollow(ctx context.Context, reassign Reassigner, vm fleet.VM, to string) error {
+	err := reassign(ctx, vm, to, Terms{DryRun: true})
+	if errors.Is(err, ErrNoLocalDisks) {
+		return fmt.Errorf("only %s has its disks, and Ferry copies none that is in memory, shareable, or on a file system that it does not know", vm.Host)
+	}
+	isRefusal := errors.Is(err, ErrMustStay) || errors.Is(err, ErrUnfitHost)
+	if !isRefusal || strings.HasSuffix(err.Error(), "the domain has been started") { // an older agent can say no more
+		return nil
+	}
+	_, reason, _ := strings.Cut(err.Error(), ": ") // the VM is not stopped yet
+	return fmt.Errorf("its local disks could not follow: %s", reason)
 }
 
 // askSource finds out what a restart has to take along.
@@ -102,6 +125,9 @@ func (r *Runner) askSource(ctx context.Context, t *job.Task) {
 		obstacle = "it would lose " + shown.Msg.Definition.Loss
 	default:
 		t.Needs, obstacle = shown.Msg.Definition.Packed, shown.Msg.Definition.Obstacle
+		if shown.Msg.Definition.LocalDisks {
+			t.DiskCopy = max(t.DiskCopy, time.Millisecond) // even if they are empty, or cannot be copied
+		}
 	}
 	if obstacle != "" {
 		t.Pinned = t.Stuck + "; nor can it be restarted on another host: " + obstacle

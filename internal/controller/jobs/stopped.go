@@ -74,7 +74,7 @@ func (r *Runner) bookCopy(ctx context.Context, stop context.CancelCauseFunc, a j
 }
 
 func (r *Runner) reassignStopped(a job.Reassign) {
-	if a.Ask && r.refuses(a.To, a.VM.Name) {
+	if a.Ask && r.refuses(a.To, a.VM.Name) && !r.hasLocalDisks(a.VM) { // the offer of those makes the same checks
 		r.update(func(*job.State, time.Time) { a.Job.NoteRefusal(a, "") })
 		return
 	}
