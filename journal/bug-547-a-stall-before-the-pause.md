@@ -14,7 +14,10 @@ The destination now writes its label again when the source is about to pause, an
 Fixed in part. While a domain's local disk is followed, a stall of its shared disk stopped the whole guest. Each round's `transaction` drains every disk, and `query-named-block-nodes` examines every file, both in QEMU's main loop.
 
 A round now waits until the storage of the domain's other images has answered a `statfs`, and each block device a direct read. Base images and CDs count too, since QEMU examines them as well.
-A stall that begins during a round's few commands still stops the guest. So does one of a network disk, which only QEMU can reach.
+A stall that begins during a round's few commands still stops the guest. A network disk cannot be asked, since only QEMU reaches it.
 
-Separate commands in place of the transaction were considered. From QEMU 8 on, adding the node that holds the bits takes the graph's lock, which also waits for every request. That was not tried.
+A domain that has a network disk now gets the transaction's actions as separate commands, which QEMU 7.2 runs without a drain. That costs four more round trips for each written disk, in each round and in the pause.
+The same goes for a domain with `iotune`, since a drain also let its waiting requests past their limits (bug 868).
+On QEMU 10 that does not help: a round still drains every disk. Which of its commands does so was not found. Nor was a real network disk tried, whose driver may ask its server during `query-named-block-nodes`.
+`TestARoundOfQEMULeavesTheRequestsOfOtherDisksWaiting` failed on QEMU 7.2 without this, and is marked for later versions.
 `TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU` shows what is asked. No test stalls a device under a guest. The review's script, which stalls a share, passed once.

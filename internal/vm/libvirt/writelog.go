@@ -40,6 +40,8 @@ type WriteLog struct {
 	paths  []string
 	files  []*loggedFile
 
+	avoidsDrains bool // see Definition.suffersFromDrains
+
 	focused bool
 	others  []string // the other files and devices that QEMU has open, as it last listed them
 
@@ -124,13 +126,15 @@ func (l *WriteLog) Probe() func() {
 // LogWrites starts a log of the domain's writes to the files at paths. It first removes whatever an
 // earlier log has left in the domain's QEMU, so a call without paths only cleans up.
 func (c *Conn) LogWrites(domain virt.Domain, paths []string) (*WriteLog, error) {
-	pid, err := c.daemon.Pid(domain.Name)
-	if err != nil {
+	pid, errPid := c.daemon.Pid(domain.Name)
+	d, err := c.Definition(domain)
+	if err := cmp.Or(errPid, err); err != nil {
 		return nil, err
 	}
 	l := &WriteLog{
 		domain: domain.Name, ask: func(question string, result any) error { return c.askQEMU(domain, question, result) },
 		root: fmt.Sprintf("/proc/%d/root", pid), socket: filepath.Join(filepath.Dir(c.daemon.Monitor(domain.Name)), nbdSocket),
+		avoidsDrains: d.suffersFromDrains(),
 	}
 	if err := l.begin(paths); err != nil {
 		l.Close()
@@ -275,7 +279,7 @@ func (l *WriteLog) moveBits() (map[*loggedFile]string, error) {
 	if len(actions) == 0 {
 		return nil, nil
 	}
-	return holders, l.order("transaction", object{"actions": actions})
+	return holders, l.act(actions)
 }
 
 // changeTurns returns actions that QEMU takes in order. A write may end between any two.
