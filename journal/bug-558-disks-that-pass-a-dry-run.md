@@ -21,6 +21,9 @@ The fastest readings took 71 ms and 19 ms. QEMU took another 15 to 19 ms to move
 
 A round's cost still grows with the disk's size, and the dry run does not count it. So a domain's disk of several TiB needs a larger `max_silence`, and learns so only from its move.
 
+Two fixes were considered, and neither was built. Stopping a reading once QEMU's count of dirty bytes is reached would leave QEMU's own 4 ms for each TiB.
+Refusing by size in the dry run would refuse an idle domain, whose clean bitmap is never read, and which moves today. The dry run would need the guest's rate of writes to its disk.
+
 ## The tests
 
 `TestThinImagesMoveWhateverTheirVirtualSize`, `TestADryRunRefusesFilesThatNoCopyCanHold` and `TestTheBitmapOfALargeDiskIsReadInFewRoundTrips` each failed without its fix.

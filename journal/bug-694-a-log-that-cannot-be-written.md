@@ -10,7 +10,7 @@ The host died, the share was mended, and the evacuation booted the old image.
 | Option | Result |
 | --- | --- |
 | **Distrust a log whose inode has changed since its last entry** | Built. Protecting a file, or lifting that, leaves its change time after its modification time. That covers `chattr`, `chmod` and `chown`. |
-| **Have the keeper withdraw the log** | Built. The agent notes which images the domain had at its mark. If libvirt's status names a new one, and the mark is still last, the keeper deletes the log. It tries each second until the share lets it. |
+| **Have the keeper withdraw the log** | Built. The agent notes which images the domain had at its mark. If libvirt's status names a new one, and the mark is still last, the keeper deletes the log. It tries each second until the share lets it. Before, it noticed only the edit of a persistent definition, which `--lose-state` overruled. |
 | Reserve room in the log, for a full share | Not built. A log holds one short mark, so the next entry fits in a block that it already has. A server that copies on write would gain nothing from a reserve. |
 | Search for the new image | Not built. It can be on the dead host's own drive. |
 | Distrust every log after an outage of the agent | Not built. A host that is cut off and then fenced looks the same, so most evacuations would be refused. |

@@ -1,6 +1,6 @@
 # Bug 773: a domain that writes all over a large qcow2 image never moves
 
-Narrowed. An independent review of local disks found it. It is what the fix of [bug 711](bug-711-a-large-qcow2-image.md) had left.
+Fixed. An independent review of local disks found it. It is what the fix of [bug 711](bug-711-a-large-qcow2-image.md) had left.
 
 A guest wrote about 150 random blocks a second to a preallocated image of 1 TiB, with a `max_silence` of 400 ms. Its move aborted after 100 s.
 
@@ -11,12 +11,14 @@ While a pause waits, the source does that after each round that was too slow and
 
 It costs a flush of the image in every second round, for as long as a pause waits.
 
-## What is left
+## Lazy counts
 
-A flush leaves lazy counts in QEMU's cache. So an image whose header says that it has some is still focused in the old way, and may need a larger `max_silence`.
-That is an image with `lazy_refcounts` in which QEMU has allocated a cluster since it opened the image. Comparing just the focus's counts with the tables has not been tried.
+A flush leaves lazy counts in QEMU's cache, so at first such an image was still focused in the old way. The reading after a flush now compares each block of counts in the old focus with what the tables in memory imply,
+and keeps only the blocks that differ. That takes one pass over those tables, and no more reads than the old focus has. Its time was not measured.
+
+Keeping only the counts of clusters that were seen to move was considered. It would miss a block that was copied while a cluster was briefly free.
 
 ## The tests
 
 `TestAFocusedLogOfQEMUShrinksWithoutAFullReading` fails if every focus begins with a full reading. `TestAFocusedLogOfQEMULosesNoTableAsItShrinks` checks the copies of five kinds of image.
-Both have passed 20 times, on QEMU 7.2. `TestAFocusedLogOfQEMUShrinksDespiteLazyCounts` shows what is left.
+Both have passed 20 times, on QEMU 7.2. `TestAFocusedLogOfQEMUShrinksDespiteLazyCounts` failed until lazy counts were compared.

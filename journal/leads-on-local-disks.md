@@ -12,15 +12,13 @@ Two independent reviews of 8d6a4501 left these suspicions. "Played" means once, 
 Both were played before and after the fix. The first try at the second allocated the holes after the round had ended. That changed the file's time of writing, so the copy blamed another program.
 The allocation now comes before the disk is read back. Its cost is the room, which the plan had always counted.
 
-## Reproduced and open
+A [pool's volume](bug-860-a-pools-volume.md) and a [disk that only the next boot has](bug-861-a-disk-of-the-next-boot.md) were refused too, and have entries of their own.
+A round's drain did let a guest exceed its `iotune` limits. That is bug 868, which is fixed on QEMU 7.2, and [open on QEMU 10](bug-547-a-stall-before-the-pause.md).
 
-Each is a refusal before anything has changed. No fix was tried, and none has a marked test.
+## Reproduced and left
 
-| Lead | Cause |
-| --- | --- |
-| A running domain whose local disk is a pool's volume is refused, and the advice to change `domains-may-use` misses the cause. | The destination looks the volume up before it has been copied. |
-| So is one with a local disk that only its next boot has. | A live move copies only the files that QEMU has open. |
-| After a move during an external snapshot and a `blockcommit`, the return is refused. | The disk was a base when it left, and so kept its name on the source. The refusal says to move that file away. |
+After a move during an external snapshot and a `blockcommit`, the return is refused before anything has changed. The disk was a base when it left, and so kept its name on the source. The refusal says to move that file away.
+Setting it aside was considered. But the source cannot tell it from a template, which may have clones that Ferry does not see, or get new ones. Those would then read this VM's data.
 
 ## Fixed by other work
 
@@ -36,5 +34,4 @@ Each is a refusal before anything has changed. No fix was tried, and none has a 
 ## Neither shown nor ruled out
 
 - QEMU 10's emulator aborted with virtio-mem.
-- A round's drain may let a guest exceed its `iotune` limits.
 - KVM, SELinux, Btrfs, ZFS and NFS were not tried.

@@ -87,7 +87,8 @@ func TestAKeeperWithdrawsALogThatHasMissedAnEntry(t *testing.T) {
 	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -cs $size %[1]s", log, l.shared)
 	soon(func() bool { return !here.succeeds("test -e %s", log) })
 	here.powerOff()
-	l.expect(1, "host evacuate r0h0 --fenced", "may lack the image with its last writes")
+	l.expect(1, "host evacuate r0h0 --fenced")
+	l.expect(3, "vm start db --fenced --lose-state", "may lack the image with its last writes")
 }
 
 // The rest of bug 694. The log is left as storage that fails each write would leave it. The keeper

@@ -99,3 +99,23 @@ func TestASpareThatAShutOffDomainUsesIsNotOverwritten(t *testing.T) {
 		t.Error("db has not come back")
 	}
 }
+
+// Bug 961.
+func TestATemplateStaysWithAStoppedTransientClone(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	template, overlay := l.localImage(here), libvirt.ImagesDir+"/clone.qcow2"
+	here.adopt(diskXML(template, "raw", "vda", ""))
+	l.expect(0, "vm stop db --force")
+	here.sh("qemu-img create -f qcow2 -F raw -b %s %s", template, overlay)
+	here.adoptOther("clone", diskXML(overlay, "qcow2", "vda", ""))
+	here.sh("virsh undefine clone")
+	l.expect(0, "vm stop clone --force")
+	if said := l.ferry("drain", "r0h0"); !here.succeeds("test -e %s", template) {
+		t.Fatal("the template has left its clone:", said)
+	}
+	l.expect(0, "vm release clone")
+	l.expect(0, "undrain r0h0")
+	if said := l.ferry("drain", "r0h0"); l.vm("db").Host != "r1h0" {
+		t.Error("a clone that is gone has held the template back:", said)
+	}
+}

@@ -3,11 +3,13 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -46,7 +48,7 @@ func (a *api) describeStopped(ctx context.Context, names []string) map[string]*a
 		if record, err := a.records.Read(ctx, name); err == nil && record.VM.DisksID() != "" {
 			if set, _, err := a.describeDisks(ctx, record.VM); err == nil && set.HasDisk() {
 				all[name] = a.localDisksOf(set)
-			} else if set.HasDisk() {
+			} else if set.HasDisk() || errors.Is(err, domain.ErrTransient) {
 				all[name] = &agentv1.LocalDisks{} // they cannot move, and a dry run will ask why
 			}
 		}

@@ -44,7 +44,7 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 		return stream.DialVia(ctx, dial, id, to, hello)
 	}
-	m.writers = &diskWriters{records: host.Records, domains: host.Domains, dirs: files.dirs, kept: m.vms.KeptVMs, clones: openCloneList(host.DisksDir)}
+	m.writers = &diskWriters{self: m.self, records: host.Records, domains: host.Domains, dirs: files.dirs, kept: m.vms.KeptVMs, clones: openCloneList(host.DisksDir)}
 	if host.Modelled == nil && host.DisksDir != "" {
 		go m.writers.keepListingClones(ctx, host.Log)
 	}
@@ -53,6 +53,7 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
 		CheckWriters: func(set localdisk.Set) error { return m.writers.check(ctx, set, 0) },
 		CheckSpare:   func(set localdisk.Set) error { return m.writers.checkSpare(ctx, set, 0) },
+		CheckUnused:  func(set localdisk.Set, path string) error { return m.writers.checkUnused(ctx, set, path) },
 		CheckStopped: func(set localdisk.Set) error { return files.checkStopped(ctx, set) },
 		Hold: func(set localdisk.Set) error {
 			return cmp.Or(holdStopped(ctx, host, set), m.writers.checkOwn(ctx, set, 0))

@@ -23,6 +23,7 @@ const writersLifetime = time.Second
 // equal today, and the other VM's next write would change both disks. It also keeps a VM from leaving with
 // another VM's disk or base image.
 type diskWriters struct {
+	self    string
 	records localvm.Records
 	domains domain.Config
 	dirs    guestfile.Dirs
@@ -59,6 +60,15 @@ func (w *diskWriters) checkSpare(ctx context.Context, set localdisk.Set, maxAge 
 		return cmp.Or(findDomain(domains, path, localdisk.Set{}, false), findDomain(domains, path, localdisk.Set{}, true)), nil
 	}
 	return w.checkPaths(ctx, set, set.SoleCopies(), maxAge, find, "%s is an image of the domain %s, so Ferry neither deletes nor overwrites it; give that file a name of its own")
+}
+
+// checkUnused fails if any VM but a set's own reads or writes a file.
+func (w *diskWriters) checkUnused(ctx context.Context, set localdisk.Set, path string) error {
+	return w.checkPaths(ctx, set, []string{path}, 0, func(ctx context.Context, path string, own localdisk.Set, domains []libvirt.Use) (string, error) {
+		writer, errWriter := w.findWriter(ctx, path, own, domains)
+		reader, errReader := w.findReader(ctx, path, own, domains)
+		return cmp.Or(writer, reader), cmp.Or(errWriter, errReader)
+	}, "%s is an image of %s")
 }
 
 // A finder names a VM that uses a file, or nobody. It passes over the set's own VM.
@@ -129,7 +139,10 @@ func (w *diskWriters) domainsSince(ctx context.Context, oldest time.Time) ([]lib
 	if began := time.Now(); w.listedAt.Before(oldest) {
 		var all []libvirt.Use
 		if err := disk.AwaitStorage("of another domain", func() (err error) {
-			all, err = w.domains.Uses(ctx)
+			all, err = w.domains.Uses(ctx, func(m libvirt.Marker) bool {
+				record, err := w.records.Read(ctx, m.Name)
+				return err == nil && record.VM.Domain.UUID == m.UUID && record.VM.Host != w.self
+			})
 			return err
 		}); err != nil {
 			return nil, err

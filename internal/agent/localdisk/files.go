@@ -61,6 +61,9 @@ type Set struct {
 	// Inodes are those of the files that an incoming move fills, by their paths.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
 
+	// Brought are the read-only files that moves of the set have made on this host, by their paths.
+	Brought map[string]Stamp `json:"brought,omitempty"`
+
 	// OnLive is passed to Config.Conclude once the label is live, and OnSpare once the label is
 	// spare. Both are cleared when that call has succeeded.
 	OnLive  json.RawMessage `json:"on_live,omitempty"`
@@ -79,8 +82,14 @@ type File struct {
 	// hidden, overwritten or deleted.
 	ReadOnly bool `json:"read_only,omitzero"`
 
+	// Closed is true of a running domain's disk that only its next boot has. No Log covers it, so it must not change.
+	Closed bool `json:"closed,omitzero"`
+
 	// Ends is a digest of a read-only file's first and last bytes, with which a dry run tells most images apart.
 	Ends string `json:"ends,omitzero"`
+
+	// Modified is when a read-only file was last written, in nanoseconds. Its copy gets the same time.
+	Modified int64 `json:"modified,omitzero"`
 
 	// Target is where the path leads on the source, if it has a symbolic link.
 	Target string `json:"target,omitzero"`
@@ -152,6 +161,7 @@ func describe(path string, readOnly bool) (File, error) {
 		file.Access, err = accessOf(path, &status)
 	}
 	if err == nil && readOnly {
+		file.Modified = status.Mtim.Nano()
 		file.Ends, err = digestEnds(path, size)
 	}
 	return file, err

@@ -3,7 +3,7 @@
 // It follows the rules of handover.DiskLabel, and adds another: a disk has its real name only while
 // its label is live. Any other copy has a hidden name, so that even a program that knows nothing of
 // labels cannot boot it. While a domain moves, libvirt's hook prevents such a boot instead. Only a
-// spare is ever deleted or overwritten.
+// spare is ever deleted or overwritten, besides an unused base image that an aborted move has left.
 //
 // For a stopped VM, a controller takes both hosts through the move, and carries each host's label
 // to the other: [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each host in
@@ -56,6 +56,9 @@ type Config struct {
 
 	// CheckSpare fails if the definition of a domain leads to one of a set's SoleCopies.
 	CheckSpare func(Set) error
+
+	// CheckUnused fails if any VM of the host but the set's own uses a file.
+	CheckUnused func(set Set, path string) error
 
 	// CheckStopped fails unless a stopped VM, whose set is whole and about to arrive, would open only the right files.
 	CheckStopped func(Set) error

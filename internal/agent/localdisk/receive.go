@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,7 +65,7 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 	if err := h.preparePlaces(set); err != nil {
 		return err
 	}
-	set.CameFrom = from
+	set.CameFrom, set.Brought = from, h.leftBases(set.ID)
 	set, err := h.claim(set)
 	if err != nil {
 		return err
@@ -134,7 +135,13 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 		return nil, fmt.Errorf("the local files of %s are over 16TiB long in all, which is more than Ferry can copy; move the largest to shared storage", set.VM)
 	}
 	var lacking []File
+	outdated := h.OutdatedBases(set)
 	for _, f := range set.Files {
+		if slices.Contains(outdated, f.Path) {
+			f.Allocated = max(0, f.Allocated-allocated(f.Path))
+			lacking = append(lacking, f)
+			continue
+		}
 		if !f.isLacking() {
 			if set.HasDisk() && h.config.GuestDirs.Holds(f.Path) && !f.looksTheSameHere() {
 				return nil, differs(f.Path)
@@ -166,6 +173,12 @@ func (h *Host) preparePlaces(set Set) error {
 	for _, spare := range spares {
 		err = errors.Join(err, h.DeleteSpare(spare.Set, "its space is needed for "+set.VM))
 	}
+	for _, path := range h.OutdatedBases(set) {
+		if err == nil {
+			h.config.Log.Info("deleting an outdated base image that an aborted move has left", "vm", set.VM, "image", path)
+			err = durable.Remove(path)
+		}
+	}
 	for _, f := range set.Files {
 		if err == nil && f.isLacking() {
 			err = set.makeDir(filepath.Dir(f.Path))
@@ -175,7 +188,7 @@ func (h *Host) preparePlaces(set Set) error {
 }
 
 func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, error) {
-	set.Inodes = map[string]uint64{}
+	set.Inodes, set.Brought = map[string]uint64{}, maps.Clone(set.Brought)
 	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}, sizes: map[int]fleet.Bytes{}, blocksAtFirst: map[string]int64{}}
 	for _, f := range set.Files {
 		var opened *os.File
@@ -228,6 +241,7 @@ func (a *arrival) resize(f openFile) error {
 		return fmt.Errorf("%s has another hard link, so Ferry does not overwrite it", f.Name())
 	}
 	a.set.Inodes[f.Path], a.blocksAtFirst[f.Path] = status.Ino, status.Blocks
+	a.noteBrought(f.File, &status)
 	// A spare has the permissions of an earlier time, and is to get new data.
 	return cmp.Or(Access{Mode: 0o600, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}.apply(f.handle, 0o600), f.dropLibvirtsClaim(), f.Truncate(int64(f.Size)))
 }
@@ -324,7 +338,7 @@ func (a *arrival) complete() error {
 				return err
 			}
 			if a.unnamed[f.Path] {
-				if err := a.pin(f); err != nil {
+				if err := cmp.Or(f.takeSourcesTime(), a.pin(f)); err != nil {
 					return err
 				}
 				// If another move has been first, the next attempt compares that file.

@@ -65,6 +65,7 @@ func (m *machine) startAgent() {
 		},
 		CheckWriters: func(Set) error { return nil },
 		CheckSpare:   func(Set) error { return nil },
+		CheckUnused:  func(Set, string) error { return nil },
 		Hold:         func(Set) error { return nil },
 		EndHold:      func(Set) error { return nil },
 		CheckStopped: func(Set) error { return nil },

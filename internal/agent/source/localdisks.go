@@ -77,11 +77,11 @@ func (m *Outbound) copyLocalFiles() error {
 	}
 	set, err := m.host.LocalFiles(m.copying, m.vm)
 	for _, f := range set.Files {
-		if !f.ReadOnly {
+		if !f.ReadOnly && !f.Closed {
 			m.localDisks = append(m.localDisks, f.Path)
 		}
 	}
-	if err == nil && len(m.localDisks) == 0 && m.vm.Domain() != nil {
+	if err == nil && !set.HasDisk() && m.vm.Domain() != nil {
 		err = m.host.Disks.Forget(set.ID)
 	}
 	if err != nil || len(set.Files) == 0 {
@@ -90,7 +90,7 @@ func (m *Outbound) copyLocalFiles() error {
 	order := localdisk.Order{Move: m.move.ID, To: m.peer.to, Rate: m.progress.grant().Path}
 	outgoing, err := m.host.Disks.Begin(m.copying, set, order, uint64(m.permit.Serial))
 	if outgoing == nil {
-		if len(m.localDisks) > 0 { // its profile has counted the files
+		if set.HasDisk() { // its profile has counted the files
 			m.progress.update(func(p *Progress) { p.goal = max(p.goal-set.Allocated(), 1) })
 		}
 		if refused, is := errors.AsType[localdisk.Refusal](err); is {
@@ -245,7 +245,7 @@ func (f *localFiles) round(underNewJob bool) error {
 	followsFlush := f.hasFlushed
 	switch f.hasFlushed = false; {
 	case f.qemu == nil:
-	case !underNewJob && f.qemu.RefocusesQuickly():
+	case !underNewJob && f.qemu.IsFocused():
 		if f.isAwaited.Load() && !followsFlush && time.Duration(f.roundTook.Load()) > f.allowedRound() {
 			f.hasFlushed, err = true, f.qemu.Refocus(largeTables)
 		}

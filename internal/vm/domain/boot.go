@@ -66,10 +66,12 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 		if p, about, err = daemon.DescribePortable(domain, c.Addr); err != nil {
 			return err
 		}
-		if p.Log = log; p.Transient && c.Hook.IsSet() { // for its leave
-			if err := c.Adoptions().KeepTransient(vm.Domain.UUID, p.Definition); err != nil {
-				return err
-			}
+		var transient string // for Uses, and for the move hook's leave
+		if p.Log = log; p.Transient {
+			transient = p.Definition
+		}
+		if err := c.Adoptions().KeepTransient(vm.Domain.UUID, transient); err != nil && c.Hook.IsSet() {
+			return err // but otherwise a full drive must not keep the definition from the ledger
 		}
 		if err = daemon.CheckHookHolds(c.Markers); err != nil && !errors.Is(err, libvirt.ErrNoAnswer) {
 			about.Obstacle, err = err.Error(), nil

@@ -161,7 +161,7 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	if marker.Replaced == "" {
 		return daemon.Undefine(libvirt.Handle(vm.Name, vm.Domain.UUID))
 	}
-	if err := libvirt.ConcealCopies(marker.Replaced); err != nil {
+	if err := daemon.ConcealCopies(marker.Replaced); err != nil {
 		return err
 	}
 	libvirt.AllowEdits(vm.Name)

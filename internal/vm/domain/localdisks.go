@@ -70,5 +70,5 @@ func concealCopies(daemon *libvirt.Conn, domain virt.Domain) error {
 	if err != nil {
 		return err
 	}
-	return libvirt.ConcealCopies(text)
+	return daemon.ConcealCopies(text)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,6 +32,9 @@ func (c Config) withDaemon(ctx context.Context, vm fleet.Spec, do func(*libvirt.
 	return do(daemon, libvirt.Handle(vm.Name, vm.Domain.UUID))
 }
 
+// ErrTransient is why a domain that has ended keeps its local disks on its host.
+var ErrTransient = errors.New("the domain is transient, and Ferry copies its local disks only while it runs; start it, and then move it")
+
 // DescribeShutOff returns a shut-off domain's local files and its description. It returns no files
 // if the domain writes no local disk. An error that comes with files says why the domain must stay.
 func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []libvirt.File, s libvirt.ShutOff, err error) {
@@ -41,7 +45,9 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 		return err
 	})
 	if len(files) == 0 && virt.IsNotFound(err) {
-		err = nil
+		if err = nil; c.Adoptions().HadLocalDisk(vm.Domain.UUID) {
+			err = ErrTransient
+		}
 	}
 	return files, s, err
 }
@@ -165,13 +171,26 @@ func (c Config) CheckPrepared(ctx context.Context, a Arrival, find func(path str
 	return c.AdmitShutOff(ctx, a, find)
 }
 
-// Uses is libvirt.Conn.Uses. A host without libvirt has none.
-func (c Config) Uses(ctx context.Context) (uses []libvirt.Use, err error) {
+// Uses is libvirt.Conn.Uses. It includes each adopted transient domain that has ended, unless that hasLeft.
+// A host without libvirt has none.
+func (c Config) Uses(ctx context.Context, hasLeft func(libvirt.Marker) bool) (uses []libvirt.Use, err error) {
 	if c.Daemon == "" || c.Daemon.IsAbsent() {
 		return nil, nil
 	}
 	err = c.withDaemon(ctx, fleet.Spec{}, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
-		uses, err = daemon.Uses()
+		var ended []string
+		for _, m := range c.Adoptions().All() {
+			text, err := c.Adoptions().Transient(m.UUID)
+			if err != nil {
+				return err
+			} else if text == "" {
+				continue
+			}
+			if _, err := daemon.DomainLookupByUUID(m.Domain().UUID); virt.IsNotFound(err) && !hasLeft(m) {
+				ended = append(ended, text)
+			}
+		}
+		uses, err = daemon.Uses(ended...)
 		return err
 	})
 	return uses, err
@@ -230,7 +249,7 @@ func (c Config) define(ctx context.Context, a Arrival) error {
 	a.ShutOff.Origin.Images, a.ShutOff.Origin.Aliases = nil, nil // CheckPrepared has proved them, and the domain may have run here since
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		text, err := c.admitShutOff(daemon, domain, a, atItsPath)
-		if err := cmp.Or(err, c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
+		if err := cmp.Or(err, daemon.RefreshPools(text), c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
 			return err
 		}
 		if err := c.restoreFirmware(daemon, a, text); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file keeps a host that has been away from booting a domain which Ferry has since booted elsewhere.
@@ -96,6 +97,13 @@ const logSuffix = ".log"
 func (a Adoptions) imageLog(id string) string {
 	path, _ := os.ReadFile(a.adopted.path(id + logSuffix))
 	return string(path)
+}
+
+// HadLocalDisk is for a transient domain that has ended. If it had a local disk, its log is beside that.
+func (a Adoptions) HadLocalDisk(id string) bool {
+	log := a.imageLog(id)
+	shares, _ := disk.ListShares() // without them, a share that has stalled holds the answer up
+	return log != "" && filepath.Dir(log) != localLogs && !shares.Stalls(log) && disk.IsLocal(filepath.Dir(log))
 }
 
 // replaceImageLog deletes the domain's log, and notes where the next one will be.

@@ -146,18 +146,6 @@ func (c *Conn) pathOf(source *libvirtxml.DomainDiskSource) (string, error) {
 	return "", nil
 }
 
-func (c *Conn) volumePath(source *libvirtxml.DomainDiskSourceVolume) (string, error) {
-	pool, err := c.StoragePoolLookupByName(source.Pool)
-	if err != nil {
-		return "", fmt.Errorf("find the storage pool %s: %w", source.Pool, err)
-	}
-	volume, err := c.StorageVolLookupByName(pool, source.Volume)
-	if err != nil {
-		return "", fmt.Errorf("find the volume %s in the storage pool %s: %w", source.Volume, source.Pool, err)
-	}
-	return c.StorageVolGetPath(volume)
-}
-
 // checkOpen fails unless a process has open the image or the device that a path now leads to.
 func (u User) checkOpen(pid int, path string) error {
 	named, err := u.stat(path)
@@ -217,7 +205,7 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 			return disks, fmt.Errorf("%w; mount the shared storage at the same path on every host", err)
 		}
 		if theirs.Digest != "" && ours.Inode != 0 && ours.Size == theirs.Size {
-			if ours.Digest, err = u.digest(ours.Path, digests); err != nil {
+			if ours.Digest, err = u.digestLike(theirs.Digest, ours.Path, digests); err != nil {
 				return disks, err
 			}
 		}

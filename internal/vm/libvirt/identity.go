@@ -1,10 +1,8 @@
 package libvirt
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -165,41 +163,6 @@ func (u User) isShared(path string) (bool, error) {
 		return false, &os.PathError{Op: "find the file system of", Path: path, Err: err}
 	}
 	return slices.Contains(sharedFileSystems, uint32(system.Type)), nil
-}
-
-// digest returns the SHA-256 of an image. That is kept in dir until the image changes, since reading it can take minutes.
-func (u User) digest(path, dir string) (string, error) {
-	image, err := u.open(path)
-	if err != nil {
-		return "", err
-	}
-	defer image.Close()
-	var stat unix.Stat_t
-	if err := errors.Join(unix.Fstat(int(image.Fd()), &stat), os.MkdirAll(dir, 0o700)); err != nil {
-		return "", err
-	}
-	kept, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte(path)))), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return "", err
-	}
-	defer kept.Close()
-	if err := unix.Flock(int(kept.Fd()), unix.LOCK_EX); err != nil { // many domains may have this image
-		return "", os.NewSyscallError("flock", err)
-	}
-	version := fmt.Sprintln(stat.Dev, stat.Ino, stat.Size, stat.Ctim.Nano())
-	text, _ := io.ReadAll(kept) // after an error, the image is read again
-	if digest, current := strings.CutPrefix(string(text), version); current && len(digest) == 2*sha256.Size {
-		return digest, nil
-	}
-	hash := sha256.New()
-	if _, err := io.Copy(hash, image); err != nil {
-		return "", err
-	}
-	digest := fmt.Sprintf("%x", hash.Sum(nil))
-	if kept.Truncate(0) == nil {
-		_, _ = kept.WriteAt([]byte(version+digest), 0) // likewise
-	}
-	return digest, nil
 }
 
 func nameOfDevice(stat unix.Stat_t) string {

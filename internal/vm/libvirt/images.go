@@ -133,7 +133,7 @@ func (c *Conn) addImages(o *Origin, persistent string, proved []File) error {
 	if err := cmp.Or(err, errors.Join(slices.DeleteFunc(walk.failures, isMissing)...)); err != nil {
 		return err
 	}
-	o.Aliases = walk.aliases
+	o.Aliases, o.Volumes = walk.aliases, c.volumesAmong(definition, walk.files)
 	for _, named := range walk.files {
 		if slices.ContainsFunc(proved, func(f File) bool { return f.Path == named.Path }) {
 			continue
@@ -177,7 +177,7 @@ func (r *Reception) checkImages(c *Conn, source Origin) error {
 		_, err := host.user.stat(path)
 		return errors.Is(err, os.ErrNotExist)
 	}
-	if err := host.vetFiles(r.Rules, source.Images); err != nil {
+	if err := cmp.Or(host.vetFiles(r.Rules, source.Images), c.checkVolumes(source)); err != nil {
 		return err
 	}
 	needed := slices.DeleteFunc(slices.Clone(source.Images), func(f File) bool { return f.Optional && lacks(f.Path) })

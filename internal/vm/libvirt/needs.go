@@ -53,6 +53,9 @@ type Origin struct {
 	Images  []File            `json:"images,omitempty"`
 	Aliases map[string]string `json:"aliases,omitempty"`
 
+	// Volumes has the path of each local file that the next boot names as POOL/VOLUME.
+	Volumes map[string]string `json:"volumes,omitempty"`
+
 	// CPUs are those that vCPUs have to themselves. A destination sets KeepPins if its move hook has chosen others.
 	CPUs     []pinning.CPU `json:"cpus,omitzero"`
 	KeepPins bool          `json:"keep_pins,omitzero"`

@@ -55,12 +55,12 @@ type Use struct {
 
 // usesOfOthers lists those of every domain but one. Unread is for a header that could not be read, which hides the
 // files under it. An image on a share that has stalled is left out, so that it holds up no VM that has no file there.
-func (c *Conn) usesOfOthers(but virt.UUID) (uses []Use, unread, err error) {
+func (c *Conn) usesOfOthers(but virt.UUID, more ...string) (uses []Use, unread, err error) {
 	shares, err := disk.ListShares()
 	if err != nil {
 		return nil, nil, err
 	}
-	err = c.eachOtherDefinition(but, func(d *Definition) error {
+	add := func(d *Definition) error {
 		walk, err := c.walkImages(d, shares)
 		for _, f := range walk.files {
 			uses = append(uses, Use{d.Name(), d.UUID(), f})
@@ -69,7 +69,17 @@ func (c *Conn) usesOfOthers(but virt.UUID) (uses []Use, unread, err error) {
 			unread = cannotTell(d.Name(), failure)
 		}
 		return err
-	})
+	}
+	for _, text := range more {
+		d, err := Parse(text)
+		if err == nil {
+			err = add(d)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	err = c.eachOtherDefinition(but, add)
 	return uses, unread, err
 }
 
@@ -85,9 +95,9 @@ func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
 	return cmp.Or(err, unread)
 }
 
-// Uses lists all of this host's. A broken image hides only the files under it.
-func (c *Conn) Uses() ([]Use, error) {
-	uses, _, err := c.usesOfOthers(virt.UUID{})
+// Uses lists all of this host's, and those of more definitions. A broken image hides only the files under it.
+func (c *Conn) Uses(more ...string) ([]Use, error) {
+	uses, _, err := c.usesOfOthers(virt.UUID{}, more...)
 	return uses, err
 }
 

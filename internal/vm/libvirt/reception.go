@@ -78,7 +78,7 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	platform.CPU = offer.CPU
 	offer, disks, err := r.check(c, offer, platform)
 	if err == nil && len(offer.Copied) > 0 {
-		err = c.takeVariables(offer, running)
+		err = cmp.Or(c.RefreshPools(offer.Running), c.RefreshPools(offer.Persistent), c.takeVariables(offer, running))
 	}
 	return offer, disks, err
 }

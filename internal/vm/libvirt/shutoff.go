@@ -46,7 +46,9 @@ func (c *Conn) LocalFiles(domain virt.Domain) ([]File, error) {
 // shares reports whether the operator has said that other hosts or domains write an image too.
 func (d *Definition) shares(path string) bool {
 	for _, drive := range d.xml.Devices.Disks {
-		if drive.Shareable != nil && drive.Source != nil && drive.Source.File != nil && drive.Source.File.File == path {
+		switch source := drive.Source; {
+		case drive.Shareable == nil || source == nil:
+		case source.File != nil && source.File.File == path, source.Volume != nil && source.Volume.Volume == filepath.Base(path):
 			return true
 		}
 	}
@@ -69,12 +71,6 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 		return s, err
 	case saved != 0 || snapshots > 0 || len(checkpoints) > 0:
 		return s, errors.New("the domain has saved memory, snapshots or checkpoints, which Ferry does not copy")
-	}
-	for _, drive := range definition.xml.Devices.Disks {
-		path, _ := c.pathOf(drive.Source) // LocalFiles has found each
-		if slices.ContainsFunc(files, func(f File) bool { return f.Path == path }) && drive.Source.Volume != nil {
-			return s, fmt.Errorf("the domain names %s as a volume of a pool; name it as a file, with virsh edit", path)
-		}
 	}
 	if err := cmp.Or(definition.CheckMovable(), c.checkNobodyElseUses(domain, files)); err != nil {
 		return s, err

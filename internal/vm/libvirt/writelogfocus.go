@@ -2,7 +2,6 @@ package libvirt
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -18,7 +17,7 @@ func (l *WriteLog) Focus(least fleet.Bytes) error {
 	return l.Refocus(least)
 }
 
-// Refocus is like Focus, but if the log RefocusesQuickly, the next Take reads only the old focus. Those after it
+// Refocus is like Focus, but if the log IsFocused, the next Take reads only the old focus. Those after it
 // pass over the tables of the writes that have been taken so far. It does not make up for a block job.
 func (l *WriteLog) Refocus(least fleet.Bytes) error {
 	nodes, err := l.nodes()
@@ -40,11 +39,6 @@ func (l *WriteLog) Refocus(least fleet.Bytes) error {
 
 // IsFocused reports whether Take passes over any table.
 func (l *WriteLog) IsFocused() bool { return l.focused }
-
-// RefocusesQuickly reports whether Refocus would spare the next Take a reading of every table.
-func (l *WriteLog) RefocusesQuickly() bool {
-	return l.focused && !slices.ContainsFunc(l.files, func(f *loggedFile) bool { return f.layout != nil && f.layout.HasLazyCounts() })
-}
 
 func (l *WriteLog) widen() {
 	for _, f := range l.files {

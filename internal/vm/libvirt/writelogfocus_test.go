@@ -5,22 +5,19 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // Bug 773.
 func TestAFocusedLogOfQEMUShrinksWithoutAFullReading(t *testing.T) {
-	checkFocusShrinks(t, t)
+	checkFocusShrinks(t)
 }
 
 func TestAFocusedLogOfQEMUShrinksDespiteLazyCounts(t *testing.T) {
-	bug := knownbug.Expect(t, 773, "^the rounds list")
-	defer bug.End()
-	checkFocusShrinks(t, bug, "discard -q 100M 2M", "write -q 100M 64k")
+	checkFocusShrinks(t, "discard -q 100M 2M", "write -q 100M 64k")
 }
 
-func checkFocusShrinks(t *testing.T, verdict testing.TB, earlierRequests ...string) {
+func checkFocusShrinks(t *testing.T, earlierRequests ...string) {
 	q := startBareQEMU(t)
 	q.shell("qemu-img create -f qcow2 -o cluster_size=4k,lazy_refcounts=on,preallocation=metadata image 1G")
 	q.open("qcow2")
@@ -41,7 +38,7 @@ func checkFocusShrinks(t *testing.T, verdict testing.TB, earlierRequests ...stri
 	round()
 	must.Do(t, q.Refocus(0))
 	if first, second := round(), round(); first > all/4 || second > idle {
-		verdict.Errorf("the rounds list %d and %d blocks; all tables take %d, and an idle guest %d", first, second, all, idle)
+		t.Errorf("the rounds list %d and %d blocks; all tables take %d, and an idle guest %d", first, second, all, idle)
 	}
 	q.wantTrueCopy()
 }

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -18,7 +17,6 @@ type focus struct {
 	flushed tableSet // the focus before the last flush, which is read once more
 
 	l1, countTable []byte // as they were last read; nil until all tables have been
-	hasLazyCounts  bool   // which a flush leaves in QEMU's cache
 }
 
 type tableSet struct {
@@ -32,10 +30,10 @@ const countsAreLazy = 1 << 0
 // Focus lets Written, from its second call on, pass over the tables that cannot have changed. QEMU must have
 // flushed the image since the guest's writes were last taken. Until Widen, only the guest may change the image.
 //
-// If the layout is focused already, even the first call reads only the old focus, unless counts are lazy.
+// If the layout is focused already, even the first call reads only the old focus.
 func (l *Layout) Focus() {
 	empty := tableSet{l2: map[int64]bool{}, counts: map[int64]bool{}}
-	if f := l.focus; !f.isNarrow() || f.hasLazyCounts {
+	if f := l.focus; !f.isNarrow() {
 		l.focus = &focus{tableSet: empty}
 	} else if f.flushed.l2 == nil { // or else nothing has been read since the last flush
 		f.flushed, f.tableSet = f.tableSet, empty
@@ -43,15 +41,7 @@ func (l *Layout) Focus() {
 }
 
 // endReading drops the tables that QEMU has flushed, now that they have been listed.
-func (f *focus) endReading(h header, l1 []byte) {
-	if f.hasLazyCounts = h.hasFeature(countsAreLazy); f.hasLazyCounts {
-		maps.Copy(f.counts, f.flushed.counts)
-	}
-	f.l1, f.flushed = l1, tableSet{}
-}
-
-// HasLazyCounts reports whether a focused layout would read every table after the next Focus.
-func (l *Layout) HasLazyCounts() bool { return l.focus != nil && l.focus.hasLazyCounts }
+func (f *focus) endReading(l1 []byte) { f.l1, f.flushed = l1, tableSet{} }
 
 // Widen undoes Focus.
 func (l *Layout) Widen() { l.focus = nil }
@@ -108,15 +98,19 @@ func (f *focus) addCountsOf(h header, spans []span) {
 
 // addUnsettledCounts adds each block of counts that does not say just this: every cluster of the
 // present tables is used once. A flush leaves such blocks in QEMU's cache if the image has lazy counts.
+// It judges only the blocks that this reading would otherwise be the last to list.
 func (l *Layout) addUnsettledCounts(h header, countTable []byte, tables []span) error {
 	settled, perBlock, bits := make([][]byte, len(countTable)/8), h.countsPerBlock(), h.countBits()
+	for n := range settled {
+		if h.clusterAt(countTable, int64(n)).size > 0 && (!l.focus.isNarrow() || l.focus.flushed.counts[int64(n)]) {
+			settled[n] = make([]byte, h.clusterSize())
+		}
+	}
 	use := func(s span) {
 		for cluster := s.offset / h.clusterSize(); s.size > 0 && cluster*h.clusterSize() < s.offset+s.size && cluster/perBlock < int64(len(settled)); cluster++ {
-			block, at := &settled[cluster/perBlock], cluster%perBlock*bits
-			if *block == nil {
-				*block = make([]byte, h.clusterSize())
+			if block, at := settled[cluster/perBlock], cluster%perBlock*bits; block != nil {
+				block[(at+bits-1)/8] |= 1 << (at % 8)
 			}
-			(*block)[(at+bits-1)/8] |= 1 << (at % 8)
 		}
 	}
 	for _, s := range tables {
@@ -130,16 +124,12 @@ func (l *Layout) addUnsettledCounts(h header, countTable []byte, tables []span) 
 		}
 	}
 	for n, want := range settled {
-		place := h.clusterAt(countTable, int64(n))
-		if place.size == 0 {
+		if want == nil {
 			continue
 		}
-		found, err := l.read(place)
+		found, err := l.read(h.clusterAt(countTable, int64(n)))
 		if err != nil {
 			return err
-		}
-		if want == nil {
-			want = make([]byte, len(found))
 		}
 		if !slices.Equal(found, want) {
 			l.focus.counts[int64(n)] = true

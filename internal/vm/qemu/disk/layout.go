@@ -91,7 +91,7 @@ func (l *Layout) Written(byGuest []int64) ([]int64, error) {
 		spans = append(spans, tables...)
 	}
 	if l.focus != nil {
-		l.focus.endReading(h, l1)
+		l.focus.endReading(l1)
 	}
 	status, err := l.file.Stat()
 	if err != nil {
@@ -197,7 +197,7 @@ func (l *Layout) findTables(h header, l1 []byte, data []span) ([]span, error) {
 		if err != nil {
 			return nil, err
 		}
-		found = slices.AppendSeq(append(found, s), h.clustersIn(table, func(int64) bool { return true }))
+		found = slices.AppendSeq(append(found, s), h.clustersIn(table, everywhere))
 	}
 	countTable, err := l.read(h.tables()[1])
 	if err != nil {
@@ -209,12 +209,16 @@ func (l *Layout) findTables(h header, l1 []byte, data []span) ([]span, error) {
 		}
 		f.countTable = countTable
 	}
-	found = slices.AppendSeq(slices.AppendSeq(found, h.clustersIn(l1, l.focus.readsL2)), h.clustersIn(countTable, l.focus.readsCounts))
-	if l.focus != nil && !l.focus.isNarrow() {
-		err = l.addUnsettledCounts(h, countTable, found)
+	with := func(l2, counts func(int64) bool) []span {
+		return slices.AppendSeq(slices.AppendSeq(slices.Clone(found), h.clustersIn(l1, l2)), h.clustersIn(countTable, counts))
 	}
-	return found, err
+	if f := l.focus; f != nil && (!f.isNarrow() || h.hasFeature(countsAreLazy) && len(f.flushed.counts) > 0) {
+		err = l.addUnsettledCounts(h, countTable, with(everywhere, everywhere))
+	}
+	return with(l.focus.readsL2, l.focus.readsCounts), err
 }
+
+func everywhere(int64) bool { return true }
 
 func (h header) bitmapDirectory() span {
 	if e := h.extension(bitmapsExtension); len(e) >= 24 {
