@@ -556,7 +556,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | QEMU's own, and only without KVM. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
-| [The leads of two reviews of local disks](leads-on-local-disks.md) | Two are fixed, and three refusals are open. |
+| [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
 | [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed. |
 | [Bug 763: an overlay on a shared base cannot leave an older host](bug-763-a-shared-base-in-an-upgrade.md) | Fixed. |
 | [Bug 764: a template leaves a linked clone of the other kind](bug-764-a-template-leaves-its-clone.md) | Fixed. |
@@ -572,7 +572,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |
 | [Bug 771: a renamed domain boots an old disk](bug-771-a-label-under-an-old-name.md) | Fixed. |
 | [Bug 772: a spare that was recovered with `ln -s` is deleted](bug-772-a-symbolic-link-to-a-spare.md) | Fixed. |
-| [Bug 773: a domain that writes all over a large qcow2 image never moves](bug-773-scattered-writes.md) | Narrowed. |
+| [Bug 773: a domain that writes all over a large qcow2 image never moves](bug-773-scattered-writes.md) | Fixed. |
 | [Bug 775: libvirt is left believing in saved memory](bug-775-saved-memory-that-is-not-there.md) | Fixed. |
 | [Bug 776: a drain restarts a VM whose destination is only away](bug-776-a-restart-for-an-absent-host.md) | Fixed. |
 | [Bug 777: a host that died before the upgrade keeps drains from being safe](bug-777-a-host-that-died-before-the-upgrade.md) | Open. |
@@ -637,6 +637,19 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 976: a host that was away keeps a revoked virtual IP](bug-976-a-virtual-ip-on-an-absent-host.md) | Fixed. |
 | [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
 | [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
+| [Bug 860: a local disk that is a pool's volume cannot move](bug-860-a-pools-volume.md) | Fixed. |
+| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Fixed. |
+| [Bug 862: a base that is named by `..` behind a link is looked for in the wrong place](bug-862-dots-behind-a-link.md) | Fixed. |
+| [Bug 863: a drain does not name a stopped transient domain whose local disk stays](bug-863-an-unnamed-transient-domain.md) | Fixed. |
+| [Bug 864: a drain leaves a stopped guest that has a local disk and a large MTU](bug-864-a-stopped-guest-with-a-large-mtu.md) | Fixed. |
+| [Bug 865: the supervisor's keeper ends a disk's tracking during a move](bug-865-tracking-ends-behind-a-move.md) | Fixed. |
+| [Bug 866: a disk stays on the slow path after its keeper was stuck](bug-866-tracking-that-never-ends.md) | Fixed. |
+| [Bug 867: a keeper's store of descriptors stays one update behind](bug-867-a-store-one-update-behind.md) | Fixed. |
+| [Bug 961: a stopped transient domain's disks count as nobody's](bug-961-a-stopped-transient-domains-disks.md) | Fixed. |
+| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed. |
+| [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
+| [Bug 981: a sparse base image stalls a drain](bug-981-a-sparse-base.md) | Fixed. |
+| [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
 
 ## Writing an entry
 

@@ -15,7 +15,6 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
 | [the rest of 542](bug-542-a-stopped-vm-cannot-start.md) | 3 | A drain gives a stopped VM to a host that cannot start it, if no host can. | The place must be emptied. |
 | [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | By design, the order outranks a later drain's hold. |
-| [the rest of 667](bug-667-a-restart-in-vain.md) | 3 | A dry run plans a restart that the drain then refuses, because the domain's disk cannot follow. | Only the restart itself checks the copy. |
 | [the rest of 558](bug-558-disks-that-pass-a-dry-run.md) | 3 | A dry run passes a domain's disk of several TiB, whose move then needs a larger `max_silence`. | It does not count the time to read the bitmap. |
 | [the rest of 563](bug-563-a-pause-is-understated.md) | 3 | By reading, a domain's pause is not reported if its keeper or libvirtd is frozen as it begins, and is then killed. | Nobody hears QEMU's event. |
 
@@ -26,7 +25,7 @@ Nobody has tried to fix these.
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
 | [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | By reading, a template leaves a clone whose share has been stalled ever since the clone was defined. | Its header has never been read. |
-| [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. | Only the source knows which files it sends. |
+| [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. A dry run waits 10 s for that agent. | Only the source knows which files it sends. |
 | [the rest of 770](bug-770-routes-timed-under-the-race-detector.md) | 3 | A stall of the machine can fail the two tests that time routes. | They use the real clock. |
 
 ## Not compared with 8d6a4501
@@ -36,7 +35,7 @@ None of these loses a VM or its data.
 | Entry | What happens |
 | --- | --- |
 | [Runs on real hosts](runs-on-real-hosts.md) | A starved destination loses its prepared copies when its agent restarts. |
-| [Leads on local disks](leads-on-local-disks.md) | A running domain is refused if its local disk is a pool's volume, or is only in its next boot's definition. A return is refused after a `blockcommit`. |
+| [Leads on local disks](leads-on-local-disks.md) | A return is refused after a `blockcommit`. |
 
 ## Failures on an overloaded machine
 
@@ -47,9 +46,6 @@ These came while the gate shared its cores with other labs. Their causes are not
 
 ## Leads
 
-- A base that is named by `..` behind a linked directory is copied from the wrong place, and the move then aborts.
-- A drain once left a stopped transient domain with a local disk, and did not name it.
-- A drain may find no host for [a stopped guest with both a local disk and a large MTU](bug-805-refused-while-an-agent-restarts.md).
 - A rollout that repeats a job's id with other preferred or avoided places may be refused by `AddsTerms`.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
 - The entry on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) has more.
