@@ -120,3 +120,13 @@ func TestARebootThatTheLastReleaseHasStoredIsFinished(t *testing.T) {
 		t.Error("the VM that was running has not been rebooted")
 	}
 }
+
+// Bug 978. The host has room for the VM only once.
+func TestAStartThatANewLeaderFinishesDoesNotTakeItsOwnRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --memory 768MiB")
+	r.hold("r0h0", "db", nil)
+	r.interrupt("vm start db --at r0h0", &r.onConfirmAbsent)
+	r.awaitRunning("db", "r0h0")
+}

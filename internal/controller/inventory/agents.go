@@ -522,6 +522,12 @@ func (inv *Inventory) Rebooting(name string) (done func()) {
 	return func() { count(-1) }
 }
 
+// Resuming keeps a VM's host from being called safe while this leader finishes an earlier one's command. It keeps no room.
+func (inv *Inventory) Resuming(name string) (done func()) {
+	inv.resuming.Store(name, true)
+	return func() { inv.resuming.Delete(name) }
+}
+
 // BootingOn names the VMs that are being started or deleted on a host, or may have been started
 // there since it last reported.
 func (inv *Inventory) BootingOn(host string) (names []string) {
@@ -533,7 +539,8 @@ func (inv *Inventory) BootingOn(host string) (names []string) {
 	}
 	for name, changed := range h.vms { // any order
 		vm := inv.vms[name]
-		isStarting := inv.booting[name]+inv.rebooting[name] > 0 || slices.Contains(h.report.Starting, name)
+		_, isResumed := inv.resuming.Load(name)
+		isStarting := isResumed || inv.booting[name]+inv.rebooting[name] > 0 || slices.Contains(h.report.Starting, name)
 		if vm.Hypervisor != fleet.External && (isStarting || !vm.Stopped && changed.After(h.report.Asked)) {
 			names = append(names, name)
 		}

@@ -46,6 +46,7 @@ type Inventory struct {
 	stale         map[string]bool   // VMs that no host has vouched for under this incarnation
 	booting       map[string]int    // how many calls are starting each VM
 	unbooted      map[string]bool   // VMs whose records allow a boot that their hosts have not confirmed
+	resuming      sync.Map          // by VM: see Resuming
 	rebooting     map[string]int    // how many are between a VM's stop and its start
 	edited        map[string]uint32 // by domain: the sequence that NoteEdited was given
 	handingOver   map[*fleet.VM]bool

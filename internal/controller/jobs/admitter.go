@@ -17,6 +17,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -144,9 +145,10 @@ func (r *Runner) admitNew(j *entry, draft *job.Job) (described *ferryv1.Job, err
 // and the order differs from that.
 func (r *Runner) repeat(ctx context.Context, j *entry, draft *job.Job) (described *ferryv1.Job, err error) {
 	var reschedules bool
+	var outdated string
 	order := draft.Order
-	r.with(func(_ *job.State, now time.Time) {
-		reschedules = j.IsRescheduledBy(order)
+	r.with(func(s *job.State, now time.Time) {
+		reschedules, outdated = j.IsRescheduledBy(order), s.WhyOutdated(j.Job, r.known.newestFirst())
 		otherTime := order.At != nil && !proto.Equal(order.At, j.Order.At)
 		switch {
 		case !job.SameGoal(j.Order, order) || otherTime && !reschedules:
@@ -161,6 +163,8 @@ func (r *Runner) repeat(ctx context.Context, j *entry, draft *job.Job) (describe
 	switch {
 	case err != nil:
 		return nil, connect.NewError(connect.CodeAlreadyExists, err)
+	case outdated != "":
+		return nil, outcome.Failf("job %s has ended, but %s\n  try: ferry status; a new job needs another --id", j.ID(), outdated)
 	case !reschedules && !order.DryRun:
 		return described, nil
 	}

@@ -182,7 +182,11 @@ func (d *Driver) Resume(background *sync.WaitGroup) error {
 		p.allowForGrace()
 		d.goals.add(p)
 		d.goals.store(p)
-		rebooted := d.Fleet.Rebooting(goal.VM)
+		hold := d.Fleet.Resuming
+		if goal.IsReboot() {
+			hold = d.Fleet.Rebooting
+		}
+		release := hold(goal.VM)
 		d.Fleet.ReserveGrowth(goal.VM, goal.Growth)
 		if p.told = goal.Job != ""; p.told { // its window may have closed, so only its job may press the power button again
 			d.Fleet.ReserveForRestart(goal.VM, goal.Reserved)
@@ -190,7 +194,7 @@ func (d *Driver) Resume(background *sync.WaitGroup) error {
 		background.Go(func() {
 			err := d.pursue(d.Ctx, p)
 			d.setGrowth(p, lifecycle.Growth{})
-			if rebooted(); goal.Job != "" {
+			if release(); goal.Job != "" {
 				err = d.reportRestart(p, err)
 				d.Fleet.EndRestart(goal.VM)
 			}

@@ -56,6 +56,9 @@ type pursuit struct {
 	why     string    // a drain restarts the VM
 	turn    turn
 
+	needs        []byte   // of a restarted guest, as its job has them
+	offeredDisks []string // the hosts that a restart has tried for its local disks
+
 	leavesHost bool     // the checks before its shutdown were for another host
 	besideDisk []string // if there are any, the only hosts that may have its true disk
 	fitHosts   []string // if there are any, the only hosts that may be chosen

@@ -1,13 +1,17 @@
 package power
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
@@ -22,8 +26,8 @@ import (
 // Restart reserves room for a VM that a drain must restart on another host, and returns the
 // function that carries out the restart. It is a jobs.Restarter.
 func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err error)) {
-	p := newPursuit(lifecycle.Goal{VM: r.VM.Name, Ends: true, Running: true, Grace: r.Grace, At: r.To, Reserved: r.To, Avoid: strings.Join(r.Avoid, " "), Job: r.Job, From: r.VM.Host})
-	p.why, p.pressBy = r.Why, time.Now().Add(r.Within)
+	p := newPursuit(lifecycle.Goal{VM: r.VM.Name, Ends: true, Running: true, Grace: r.Grace, At: r.To, Reserved: r.To, Avoid: strings.Join(r.Avoid, " "), Job: r.Job, From: r.VM.Host, Cap: r.Cap})
+	p.why, p.pressBy, p.needs = r.Why, time.Now().Add(r.Within), r.Task.Needs
 	d.Fleet.ReserveForRestart(r.VM.Name, r.To)
 	return func(ended func(bool, error)) {
 		defer d.Fleet.EndRestart(r.VM.Name)
@@ -73,14 +77,56 @@ func (d *Driver) reportRestart(p *pursuit, err error) error {
 
 // carryDisks takes the local disks of a VM that a restart has shut down to its destination.
 func (d *Driver) carryDisks(ctx context.Context, p *pursuit) error {
-	if p.goal.Job == "" || p.goal.At == "" || p.vm.Host != p.goal.From || !p.vm.IsShutDown() || !d.Disks.MustCopy(ctx, p.vm.VM, p.goal.At) {
+	switch {
+	case p.goal.Job == "" || p.vm.Host != p.goal.From || !p.vm.IsShutDown() || p.vm.DisksID() == "":
+		return nil
+	case p.goal.At != "":
+		return d.carryDisksTo(ctx, p, p.goal.At)
+	}
+	// The destination has failed. If these hosts do too, the VM boots beside its disks.
+	for len(p.offeredDisks) < maxHostsOfferedDisks {
+		goal := p.goal
+		goal.Avoid = strings.Join(append([]string{goal.Avoid, goal.From}, p.offeredDisks...), " ")
+		host, err := d.forecastHost(ctx, p.vm.VM, goal)
+		if err != nil {
+			break
+		}
+		if !d.wouldRunWithItsDisks(ctx, host, p) {
+			p.offeredDisks = append(p.offeredDisks, host)
+		} else if d.carryDisksTo(ctx, p, host) == nil {
+			break
+		} else if err := d.observe(ctx, p); err != nil || p.vm.Host != p.goal.From {
+			return err
+		}
+	}
+	return nil
+}
+
+// wouldRunWithItsDisks asks a host what the restart's first destination was asked before the shutdown.
+func (d *Driver) wouldRunWithItsDisks(ctx context.Context, host string, p *pursuit) bool {
+	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
+	defer cancel()
+	if p.vm.Hypervisor == fleet.Libvirt {
+		return p.definition != nil && d.checkHostWouldBoot(ctx, host, p) == nil
+	}
+	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{p.vm.Name}, Needs: map[string][]byte{p.vm.Name: p.needs}}))
+	return err == nil && answer.Msg.Obstacles[p.vm.Name] == ""
+}
+
+func (d *Driver) carryDisksTo(ctx context.Context, p *pursuit, host string) error {
+	if p.offeredDisks = append(p.offeredDisks, host); !d.Disks.MustCopy(ctx, p.vm.VM, host) {
 		return nil
 	}
 	if err := d.checkDisksWereKept(ctx, p); err != nil {
 		return err
 	}
 	defer p.allowForGrace()
-	if err := d.Disks.Reassign(ctx, p.vm.VM, p.goal.At, jobs.Terms{Copying: func(fleet.Bytes) {}}); err != nil {
+	p.goal.Reserved = host
+	d.Fleet.ReserveForRestart(p.vm.Name, host)
+	withinCap := func(want fleet.Rate) (fleet.Rate, error) {
+		return min(cmp.Or(want, p.goal.Cap), cmp.Or(p.goal.Cap, want)), nil
+	}
+	if err := d.Disks.Reassign(ctx, p.vm.VM, host, jobs.Terms{Copying: func(fleet.Bytes) {}, Book: withinCap}); err != nil {
 		return err
 	}
 	return d.observe(ctx, p)

@@ -9,6 +9,9 @@ const (
 	maxHostsAskedToBoot = 64
 	fitHostsTimeout     = 10 * time.Second
 
+	// maxHostsOfferedDisks bounds how long a restarted VM stays down while its destinations fail. It is a guess.
+	maxHostsOfferedDisks = 3
+
 	// reconnectTimeout bounds one try at connecting an External VM again. The next poll
 	// tries once more. It is a guess.
 	reconnectTimeout = time.Second

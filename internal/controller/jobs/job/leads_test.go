@@ -101,3 +101,19 @@ func TestAPassingFaultOfItsSourceGetsNoVMRestarted(t *testing.T) {
 		}
 	}
 }
+
+// Bug 889.
+func TestACappedDrainCopiesTheDisksOfOneRestartAtATime(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart, Bandwidth: float64(fleet.Gbit)})
+	other := s.job.Add(fleet.Spec{Name: "b"}, "r0h0")
+	for _, task := range s.job.Tasks {
+		task.Cold, task.DiskCopy = true, time.Second
+	}
+	s.State.view.Restarting[other.VM.Name] = ""
+	if !s.restartIsInTheWay(s.task) {
+		t.Error("two copies would each take the whole cap")
+	}
+	if s.job.Limit = 0; s.restartIsInTheWay(s.task) {
+		t.Error("a restart waits for another, although there is no cap")
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -129,4 +130,21 @@ func AddsTerms(first, repeated *ferryv1.Order) bool {
 
 func containsAll(whole, part []string) bool {
 	return !slices.ContainsFunc(part, func(name string) bool { return !slices.Contains(whole, name) })
+}
+
+// WhyOutdated is empty unless the job is a preparation or a return whose success belongs to an earlier maintenance.
+// A repeat of its order would then pass for new work, and do nothing.
+func (s *State) WhyOutdated(j *Job, history []*Job) string {
+	if j.IsReturn() && j.Outcome == JobCommitted {
+		for _, later := range history {
+			if later.IsDrain() && later.Plan != nil && later.Outcome != JobRefused && later.Opens.After(j.Ended) && slices.Contains(later.Order.Places(), j.Order.ReturnTo) {
+				return j.Order.ReturnTo + " has been drained again"
+			}
+		}
+	}
+	isOfItsPlace := func(m *maintenance.Maintenance) bool { return slices.Contains(j.Order.Places(), m.Place) }
+	if j.Order.Prepare && j.Outcome == JobTakenOver && !slices.ContainsFunc(s.book.Live(), isOfItsPlace) {
+		return "the maintenance that it prepared is over"
+	}
+	return ""
 }
