@@ -8,6 +8,8 @@
 
 **Fix.** A refused boot and a reassignment carry the debt over to the new sequence. Owing the boot whatever the sequence was considered: a repeat could then boot a guest that had run since, and powered itself off.
 
-**Cost.** One read of the store for each of those. A leader that dies between the two writes still loses the debt.
+**Cost.** A read or two of the store for each of those. A leader that dies just after a refused boot still loses the debt.
+
+**A first try** carried the debt only after a reassignment's write. Its test failed once in 20 runs, because the return had ended in between.
 
 **Test.** `TestAnEvacuationOwesABootUntilTheVMHasRun`, which failed without the fix. The review's script passes.

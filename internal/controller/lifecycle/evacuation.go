@@ -18,11 +18,14 @@ type Evacuation struct {
 	UnderWay    bool                `json:"under_way,omitzero"` // the next leader goes on with it
 }
 
-// An OwedBoot is owed until the VM's record has another sequence.
+// An OwedBoot is owed until the VM's record has a later sequence.
 type OwedBoot struct {
 	MAC      fleet.MAC `json:"mac"`
 	Sequence uint32    `json:"sequence"` // of the record that the last try has left
 }
+
+// IsOwedTo reports whether the VM has not been booted since.
+func (o OwedBoot) IsOwedTo(vm fleet.VM) bool { return o.MAC == vm.MAC && vm.Sequence <= o.Sequence }
 
 // EditEvacuation returns the document of an Evacuation after an edit. Either document is empty if it has no VM.
 func EditEvacuation(document []byte, edit func(*Evacuation)) ([]byte, error) {

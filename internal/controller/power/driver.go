@@ -154,6 +154,11 @@ func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
 			return err
 		}
 	}
+	next := vm
+	next.Sequence++
+	if err := d.keepOwingBoot(ctx, vm, next); err != nil { // first, since a job ends as soon as it sees the new record
+		return err
+	}
 	p.vm.VM = vm
 	return d.advance(ctx, p)
 }

@@ -95,7 +95,7 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 	}
 	close(placed[0])
 	_ = leader.ForEach(vms, func(i int, vm fleet.VM) error {
-		mayBoot := vm.Host == host || earlier.VMs[vm.Name].Sequence == vm.Sequence && !vm.Move.UnderWay()
+		mayBoot := vm.Host == host || earlier.VMs[vm.Name].IsOwedTo(vm) && !vm.Move.UnderWay()
 		now, err := d.evacuateVM(ctx, vm, host, mayBoot, turn{placed[i], sync.OnceFunc(func() { close(placed[i+1]) })})
 		mu.Lock()
 		defer mu.Unlock()
@@ -125,7 +125,7 @@ func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms 
 		return vm.Host == host || vm.Move.UnderWay() && vm.Move.To == host || earlier.VMs[vm.Name].MAC == vm.MAC
 	}) {
 		owed := earlier.VMs[vm.Name]
-		switch isOwed := owed.MAC == vm.MAC && (wasCutShort || owed.Sequence == vm.Sequence); {
+		switch isOwed := owed.MAC == vm.MAC && wasCutShort || owed.IsOwedTo(vm); {
 		case vm.Hypervisor == fleet.External:
 		case isOwed || slices.Contains(inventory.Holders(vm), host) && !vm.IsShutDown():
 			vms = append(vms, vm)
@@ -152,11 +152,10 @@ func (d *Driver) editEvacuationsOf(ctx context.Context, vm string, edit func(*li
 	return err
 }
 
-// keepOwingBoot is for a record that has got a new sequence, although its VM has not run since it had the old one.
+// keepOwingBoot is for a record that gets a new sequence, although its VM has not run since it had the old one.
 func (d *Driver) keepOwingBoot(ctx context.Context, old, next fleet.VM) error {
-	owed := lifecycle.OwedBoot{MAC: old.MAC, Sequence: old.Sequence}
 	return d.editEvacuationsOf(ctx, old.Name, func(e *lifecycle.Evacuation) {
-		if e.VMs[old.Name] == owed {
+		if e.VMs[old.Name].IsOwedTo(old) {
 			e.VMs[old.Name] = lifecycle.OwedBoot{MAC: old.MAC, Sequence: next.Sequence}
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
@@ -34,4 +36,12 @@ func TestARolloutWaitsForADrainThatIsRestartingVMs(t *testing.T) {
 	w.v.Jobs[w.orders[0].Id].Progress.RestartsVms = true
 	w.pass(time.Hour)
 	w.expect("the stage and the number of drains", fmt.Sprint(w.Stage, len(w.orders)), "done1")
+}
+
+// Bug 979.
+func TestARevivedRolloutVouchesForNoRack(t *testing.T) {
+	w := newWorld(t, 2, 2).start(&order{})
+	w.reachRack("r0", ferryv1.RackDone)
+	w.EndIfEarlierThan(&ferryv1.Rollout{Order: &order{Id: "later"}, Started: timestamppb.New(w.now)}, "restored", w.now)
+	w.expect("the stage and the leftovers", fmt.Sprint(w.Stage, w.leftovers()), "cancelled[r0 r1]")
 }

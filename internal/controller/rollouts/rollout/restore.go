@@ -136,6 +136,9 @@ func (s *State) EndIfEarlierThan(later *ferryv1.Rollout, incarnation string, now
 		DoubtSafety(s.Rollout)
 		s.Stage, s.Ended, s.Estimate = ferryv1.Cancelled, timestamppb.New(now), nil
 		s.Reason = "it had ended before rollout " + later.Order.Id + " began, and the store has forgotten how"
+		for _, rack := range s.Racks[:min(len(s.Racks), maxLeftovers)] { // a census now would show what the later rollout has done
+			s.Leftovers = append(s.Leftovers, &ferryv1.Leftover{Kind: "rack", Name: rack.Name, Reason: "the store has forgotten how this rollout left it"})
+		}
 	}
 }
 
