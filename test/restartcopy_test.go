@@ -14,7 +14,7 @@ func TestARestartsCopyKeepsToItsCapAndOutlastsItsDestination(t *testing.T) {
 
 	l.ferry("cordon", "r2")
 	l.expect(0, "drain r0 --bandwidth 20Mbit --id dimm --detach")
-	l.eventually("the guest has been told", func() bool { return l.countInLogs("r0h0*", "has been told to shut down") > 0 })
+	l.eventually("the restart has begun", func() bool { return strings.Contains(l.ferry("events"), "restart.notice") })
 	l.ferry("uncordon", "r2")
 	l.awaitLabel("r1h0", "incoming")
 	began := time.Now()
