@@ -6,8 +6,8 @@
 
 **Cause.** The store lets a host change its rack only while it is cordoned, so the agent could not correct the restored record. It carried on under that record, and told no controller.
 
-**Fix.** The first controller to find the restore puts back the racks that it remembers (`backup.Backup.putBackRacks`). In case the controllers have lost their disks too, an agent whose settings are refused now reports its rack.
-Once a store has been wiped or restored, such a report keeps that rack from being drained or safe, and the answer says how to go on. If no controller remembers and the agent is silent, the backup is all that is left to go by.
+**Fix.** The first controller to find the restore puts back the racks that it remembers (`backup.Backup.putBackHosts`). In case the controllers have lost their disks too, an agent whose settings are refused now reports its rack.
+Once a store has been wiped or restored, such a report keeps that rack from being drained or safe, and the answer says how to go on. If no controller remembers and the agent is silent, the rack comes from the signed list that other hosts keep (`TestAnotherHostsListKeepsARestoredHostInItsRack`, which failed without that).
 
 **Cost.** An agent's status has the new field `refused_rack`. After a wipe or a restore, a host that lies can hold up another rack's drain until it is cordoned or declared down.
 

@@ -1,6 +1,6 @@
 # Bug 112: a restore connects a deleted external VM again
 
-**State:** fixed.
+**State:** fixed, unless every host's table is lost too.
 
 **How it showed.** An independent tester deleted an external VM, gave its address to a new VM, and put the store's disks back to before the deletion. Ferry connected the deleted interface again with no order, raised its route above its tombstone, and so left the new VM deaf.
 
@@ -16,3 +16,6 @@ Nor is such a VM connected while another that runs has its address.
 
 **Review.** An independent tester repeated the case, also with the host rebooted, and the fix held. But it heeded only tombstones. If the VM had been created again behind FRR, or on a host whose agent was stopped,
 its former interface was connected and took the live server's packets. Behind FRR, `ferry audit` then found nothing wrong. That is mended too, and both cases pass.
+
+**The rest** has the marked test `TestARestoreBringsBackNoDeletedExternalVMAlthoughEveryTableIsLost`. Deleting each restored external VM that the controllers' register lacks was considered, and not built.
+A register of 8d6a4501 lacks every external VM on a host with an agent, so that would delete live ones. The register would have to keep tombstones.

@@ -13,7 +13,7 @@ At first a host took up to a minute to learn of the release of a domain that was
 
 **Cost.** A new field in the agent's report. If libvirt starts a domain again before its host has confirmed the restored record, it takes `ferry vm adopt` unless the domain is on a tenant's network and its agent is of this release.
 The release or deletion of a domain on a tenant's network takes one more call, and exits 1 if the host could not give the bridges back, as when libvirtd is down.
-A host that is declared down and silent cannot be told. Until it is back only the store knows of the release, so a restore undoes it, as it does any write that no host has seen.
+A host that is declared down and silent cannot be told. Until it is back the controllers remember the release as an absence, and repeat it after a restore (`TestARestoreUndoesNoReleaseThatTheDomainsHostHasMissed`).
 
 **Tests.** `TestAReleasedDomainIsNotAdoptedFromARestoredRecord` and `TestAHostKnowsOfAReleaseOnceItIsDone`.
 

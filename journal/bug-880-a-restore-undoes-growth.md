@@ -8,6 +8,6 @@
 
 **Fix.** They put back everything that needs a cordon, by the store's own rule (`Host.NeedsCordonAfter`). A host may have shrunk again meanwhile, so an agent now corrects a record that offers more than it has. No test covers that correction.
 
-**Cost.** Each agent reads its record once a minute. If every controller has lost its disk too, the host still needs a cordon.
+**Cost.** Each agent reads its record once a minute.
 
 **Test.** `TestARestoreLeavesAHostItsPresentMemoryAndLink`, which failed without the fix.

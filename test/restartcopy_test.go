@@ -21,8 +21,8 @@ func TestARestartsCopyKeepsToItsCapAndOutlastsItsDestination(t *testing.T) {
 	l.ferry("lab", "power", "off", "r1h0")
 	l.awaitLabel("r2h0", "incoming")
 	l.awaitLabel("r2h0", "live")
-	if took := time.Since(began); took < 20*time.Second {
-		t.Errorf("64MiB crossed in %v, under a cap of 20Mbit", took)
+	if took := time.Since(began); took < 13*time.Second {
+		t.Errorf("the disk's 32MiB of data crossed in %v, under a cap of 20Mbit", took)
 	}
 	l.expect(0, "attach dimm", "RESTARTED db-0 on r2h0")
 }

@@ -125,6 +125,13 @@ func (b *Backup) Learn(ctx context.Context, l List) (recovery.State, error) {
 	if err := b.ledger.PutBackRevocations(ctx, l.Revoked); err != nil { // first, as no list is read twice
 		return recovery.State{}, err
 	}
+	state, err := b.Update(ctx, nil)
+	if err == nil && state.Recovering() {
+		err = b.putBackHosts(ctx, state, l.Checkpoint)
+	}
+	if err != nil {
+		return state, err
+	}
 	return b.Update(ctx, func(next *recovery.State) {
 		next.CompareList(l.Checkpoint, b.isRecorded)
 		b.strikeOutRecorded(next)
@@ -240,13 +247,13 @@ func (b *Backup) strikeOutReused(state *recovery.State) {
 }
 
 // putBackHosts corrects the hosts to which a restore has given an old place, less memory or a slower
-// link. The store would not let the hosts do that themselves. It acts only if this controller has a
+// link. The store would not let the hosts do that themselves. It acts only if the checkpoint has a
 // later list of hosts than the state has, and does nothing after a wipe.
-func (b *Backup) putBackHosts(ctx context.Context, state recovery.State) error {
-	if state.CountFound == 0 || !b.memory.Edition.Supersedes(state.Edition) {
+func (b *Backup) putBackHosts(ctx context.Context, state recovery.State, later recovery.Checkpoint) error {
+	if state.CountFound == 0 || !later.Edition.Supersedes(state.Edition) {
 		return nil
 	}
-	for _, known := range b.memory.Hosts {
+	for _, known := range later.Hosts {
 		if h, recorded := b.fleet.Host(known.Name); !recorded || h.Forgotten || !known.NeedsCordonAfter(h.Host) {
 			continue
 		}
@@ -294,7 +301,7 @@ func (b *Backup) catchUp(ctx context.Context, state *recovery.State, incarnation
 		if err := b.ledger.RaiseVersion(ctx, b.memory.Version); err != nil {
 			return err
 		}
-		if err := b.putBackHosts(ctx, *state); err != nil {
+		if err := b.putBackHosts(ctx, *state, b.memory.Checkpoint); err != nil {
 			return err
 		}
 		if err := b.putBackNetworks(ctx, *state); err != nil {
