@@ -148,7 +148,8 @@ func (r *Runner) repeat(ctx context.Context, j *entry, draft *job.Job) (describe
 	var outdated string
 	order := draft.Order
 	r.with(func(s *job.State, now time.Time) {
-		reschedules, outdated = j.IsRescheduledBy(order), s.WhyOutdated(j.Job, r.known.newestFirst())
+		reschedules = j.IsRescheduledBy(order)
+		outdated = s.WhyOutdated(j.Job, r.known.newestFirst())
 		otherTime := order.At != nil && !proto.Equal(order.At, j.Order.At)
 		switch {
 		case !job.SameGoal(j.Order, order) || otherTime && !reschedules:
