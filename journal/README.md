@@ -622,6 +622,11 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 886: a plain drain counts on copies that break a spread](bug-886-copies-that-break-a-spread.md) | Fixed. |
 | [Bug 887: a passing fault of its source gets a VM restarted](bug-887-a-restart-for-a-passing-fault.md) | Fixed. |
 | [Bug 888: admission ignores the limit of a memory cgroup](bug-888-a-cgroups-limit.md) | Fixed. |
+| [Bug 889: a restart's copy ignores its cap, and tries only one host](bug-889-a-restarts-copy.md) | Fixed. |
+| [Bug 890: last week's id passes for a new preparation or return](bug-890-last-weeks-id.md) | Fixed. |
+| [Bug 978: a start that a new leader finishes is blocked by its own room](bug-978-a-start-takes-its-own-room.md) | Fixed. |
+| [Bug 979: a revived rollout says that every host has rebooted](bug-979-a-revived-rollout-vouches.md) | Fixed. |
+| [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
 | [Bug 972: a repeated evacuation leaves off a VM that ran on the dead host](bug-972-an-evacuation-forgets-a-vm.md) | Fixed. |
 | [Bug 973: a VM's own reservation blocks its evacuation](bug-973-a-restart-blocks-an-evacuation.md) | Fixed. |
 | [Bug 974: a drain of several places ignores a maintenance's exclusions](bug-974-exclusions-of-several-places.md) | Fixed. |

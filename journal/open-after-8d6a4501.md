@@ -46,6 +46,6 @@ These came while the gate shared its cores with other labs. Their causes are not
 
 ## Leads
 
-- A rollout that repeats a job's id with other preferred or avoided places may be refused by `AddsTerms`.
+- [The controller's](leads-of-the-controller.md#true-by-reading-and-not-changed) include some older entries that nobody has tried to fix.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
 - The entry on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) has more.
