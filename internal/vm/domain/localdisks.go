@@ -6,6 +6,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
@@ -54,8 +55,20 @@ func (k *domainKeeper) revealCopies(job *libvirt.Conn, n note, offer libvirt.Off
 	if err := n.Config.markArrival(job, n.Spec); err != nil {
 		return err
 	}
-	err := k.lockAndEdit(func(n *note) { n.Defined = true })
-	for _, f := range offer.Copied {
+	if err := k.lockAndEdit(func(n *note) { n.Defined = true }); err != nil {
+		return err
+	}
+	return k.revealUnlessEnding(offer.Copied)
+}
+
+// revealUnlessEnding holds the lock, since an agent that has had the copy discarded hides its disks only once.
+func (k *domainKeeper) revealUnlessEnding(files []libvirt.LocalFile) (err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.note.Ending {
+		return keeper.ErrGone
+	}
+	for _, f := range files {
 		if err == nil && !f.ReadOnly {
 			err = disk.Reveal(f.Path)
 		}
