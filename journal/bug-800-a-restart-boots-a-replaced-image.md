@@ -13,6 +13,11 @@ A replaced CD is no obstacle, nor is a disk that an edit has taken out of the ne
 **During the shutdown.** That left an image which is replaced after the check. The agent now notes the files that passed, under the record's sequence. The reboot or restart asks again
 once the guest is off, before it copies or boots anything. If a path leads elsewhere, the domain stays stopped, and the command says why. `ferry vm start` makes no such check, since replacing a stopped domain's image is ordinary work.
 
+**That fix left sound domains off (bug 871).** An independent review had a hook of libvirt's unmount the volume, and a backup delete its overlay during the shutdown. The check now passes over a file that is missing, or that the next boot does not name.
+
+**An old definition (bug 869).** After a snapshot, an operator defined the earlier XML again, and a reboot booted the base without the overlay's writes. The first check now refuses a next boot that has a disk's base in that disk's place.
+`TestARebootKeepsTheWritesOfABackupsOverlay` covers both.
+
 **Cost.** Two more calls to the agent for each reboot. A backing file that was replaced by an equal copy is refused too, and needs `ferry vm stop` and `ferry vm start`.
 
 **What is left.** libvirt opens an image by its path, so a rename in the moment between the last check and that is not seen. An agent of 8d6a4501 makes no such check.

@@ -55,3 +55,22 @@ func TestNoRebootBootsAnImageThatWasReplacedDuringItsShutdown(t *testing.T) {
 	l.expect(0, "vm start db --at r0h0")
 	here.awaitTicks("db")
 }
+
+// Bugs 869 and 871.
+func TestARebootKeepsTheWritesOfABackupsOverlay(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	here.sh(`virsh dumpxml db --inactive >/run/old.xml; virsh snapshot-create-as db backup --disk-only --no-metadata
+		virsh dumpxml db --inactive >/run/new.xml; virsh define /run/old.xml`)
+	l.expect(3, "vm reboot db --force", "was left running", "db.backup")
+
+	here.sh("virsh define /run/new.xml")
+	rebooted := make(chan result, 1)
+	go func() { rebooted <- l.try("vm", "reboot", "db", "--timeout", "5m") }()
+	l.eventually("the shutdown has begun", func() bool { return l.countInLogs("r0h0*", "has been told to shut down") > 0 })
+	here.sh("virsh blockcommit db vda --active --pivot; rm %s/db.backup; virsh destroy db", l.shared)
+	if r := <-rebooted; r.code != 0 {
+		t.Fatal("a backup that has ended during the shutdown has kept the domain off:", r)
+	}
+	here.awaitTicks("db")
+}

@@ -7,10 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"connectrpc.com/connect"
-
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/adoption"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -197,7 +194,7 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 		return fmt.Errorf("%s is cordoned, and %s", vm.Host, outcome.MessageOf(err))
 	}
 	if err == nil && p.goal.Job != "" && p.definition.GetLocalDisks() {
-		err = d.checkDisksCouldFollow(ctx, vm.VM, next)
+		err = jobs.CheckDisksCouldFollow(ctx, d.Disks.Reassign, vm.VM, next)
 	}
 	if other, _ := d.Fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() || p.goal.Job != "" && p.definition == nil && d.Disks.MustCopy(ctx, vm.VM, next) {
 		return err
@@ -207,14 +204,11 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 
 // checkRestartable fails if a domain's host says that the domain could not boot again from the disks that it has open.
 func (d *Driver) checkRestartable(ctx context.Context, vm fleet.VM) error {
-	shown, err := d.Fleet.AgentOf(vm.Host).ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, ToRestart: true}))
-	if err != nil {
-		return outcome.FromAgent("check that "+vm.Name+" could boot", vm.Host, err)
-	}
-	if obstacle := shown.Msg.ObstacleToRestart; obstacle != "" {
+	obstacle, err := d.obstacleToRestart(ctx, vm)
+	if obstacle != "" {
 		return wouldNotBoot(vm.Name, vm.Host, obstacle)
 	}
-	return nil
+	return err
 }
 
 // reserveRoomToGrow fails if an edit has enlarged a running domain, and it would not fit where it is to boot.
@@ -246,19 +240,6 @@ func (d *Driver) setGrowth(p *pursuit, growth lifecycle.Growth) {
 		p.goal.Growth = growth
 		d.Fleet.ReserveGrowth(p.goal.VM, growth)
 	}
-}
-
-// checkDisksCouldFollow fails if either host would refuse the copy of a running domain's local disks once it is shut off.
-func (d *Driver) checkDisksCouldFollow(ctx context.Context, vm fleet.VM, to string) error {
-	err := d.Disks.Reassign(ctx, vm, to, jobs.Terms{DryRun: true})
-	if errors.Is(err, jobs.ErrNoLocalDisks) {
-		return fmt.Errorf("%w: only %s has its disks, and Ferry copies none that is in memory, shareable, or on a file system that it does not know", jobs.ErrMustStay, vm.Host)
-	}
-	isRefusal := errors.Is(err, jobs.ErrMustStay) || errors.Is(err, jobs.ErrUnfitHost)
-	if !isRefusal || strings.HasSuffix(err.Error(), "the domain has been started") { // an older agent can say no more
-		return nil
-	}
-	return err
 }
 
 // checkSourceHasLetGo fails if the copy that the VM's last move left behind may still lock the

@@ -26,7 +26,7 @@ func (c *Conn) CheckRestartable(domain virt.Domain, run uint32) error {
 	if active, err := c.DomainIsActive(domain); err != nil && !virt.IsNotFound(err) {
 		return err
 	} else if active == 0 {
-		return c.daemon.checkLastDisks(domain, run)
+		return c.checkLastDisks(domain, run)
 	}
 	text, errText := c.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
 	next, errNext := Parse(text)
@@ -41,7 +41,7 @@ func (c *Conn) CheckRestartable(domain virt.Domain, run uint32) error {
 		return fmt.Errorf("its next boot would fail: %w", err)
 	}
 	files, err := c.pathsOf(c.withWritableDisks(running, kept))
-	if err != nil {
+	if err := cmp.Or(err, c.checkKeepsOverlays(running, kept)); err != nil {
 		return err
 	}
 	for i, file := range files {
@@ -74,9 +74,11 @@ func (d Daemon) noteLastDisks(domain virt.Domain, last lastDisks) error {
 	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, text))
 }
 
-func (d Daemon) checkLastDisks(domain virt.Domain, run uint32) error {
+// checkLastDisks passes over a file that the next boot does not name, and one that is missing. A hook of
+// libvirt's may bring that back, and no guest can boot from it otherwise.
+func (c *Conn) checkLastDisks(domain virt.Domain, run uint32) error {
 	var last lastDisks
-	text, err := os.ReadFile(d.lastDisksPath(domain))
+	text, err := os.ReadFile(c.daemon.lastDisksPath(domain))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -84,8 +86,37 @@ func (d Daemon) checkLastDisks(domain virt.Domain, run uint32) error {
 		return err
 	}
 	for _, file := range last.Files {
-		if replaced, err := last.isReplaced(file); err != nil || replaced {
+		if _, err := last.User.stat(file.Path); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if replaced, err := last.isReplaced(file); (err != nil || replaced) && c.mayBootFrom(domain, file.Path) {
 			return cmp.Or(err, fmt.Errorf("%s has been replaced while the guest shut down, and may lack its writes; put the domain's own disk back at that path", file.Path))
+		}
+	}
+	return nil
+}
+
+// mayBootFrom is for a domain that is shut off. It is true of a transient one, which libvirt has forgotten.
+func (c *Conn) mayBootFrom(domain virt.Domain, path string) bool {
+	next, err := c.Definition(domain)
+	if err != nil {
+		return true
+	}
+	images, err := c.imagesOf(next)
+	return err != nil || slices.ContainsFunc(images, func(f File) bool { return f.Path == path })
+}
+
+// checkKeepsOverlays fails if the next boot would open a base of a disk that the guest writes, in that disk's place.
+func (c *Conn) checkKeepsOverlays(running *Definition, kept []string) error {
+	for _, drive := range running.xml.Devices.Disks {
+		top, _ := c.pathOf(drive.Source) // one that cannot be found is not kept
+		if drive.ReadOnly != nil || slices.Contains(kept, top) {
+			continue
+		}
+		for layer := drive.BackingStore; layer != nil; layer = layer.BackingStore {
+			if base, _ := c.pathOf(layer.Source); base != "" && slices.Contains(kept, base) {
+				return fmt.Errorf("its next boot would open %s, which lacks the guest's writes to %s; name that overlay with virsh edit", base, top)
+			}
 		}
 	}
 	return nil
