@@ -655,6 +655,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
 | [Bug 981: a sparse base image stalls a drain](bug-981-a-sparse-base.md) | Fixed. |
 | [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
+| [Bug 870: a discarded copy of a disk gets its real name](bug-870-a-discarded-copy-gets-its-name.md) | Fixed. |
 
 ## Writing an entry
 

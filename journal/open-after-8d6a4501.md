@@ -46,6 +46,7 @@ These came while the gate shared its cores with other labs. Their causes are not
 
 ## Leads
 
+- A running domain [once died](bug-870-a-discarded-copy-gets-its-name.md) after its source's libvirtd was killed in a prepared drain.
 - [The controller's](leads-of-the-controller.md#true-by-reading-and-not-changed) include some older entries that nobody has tried to fix.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
 - The entry on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) has more.
