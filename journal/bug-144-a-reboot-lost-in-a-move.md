@@ -29,3 +29,5 @@ A reboot that Ferry finishes starts a new QEMU, which lacks changes that were ma
 **Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly` and the other tests of `test/libvirtslowreboot_test.go` show the rest. `domain.TestAGuestAgentCostsNoGuestItsReboot` is marked.
 
 **Checked.** An independent tester read the first fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.
+
+**Runs.** Its new lab test failed without the fix, and passed three runs with it.

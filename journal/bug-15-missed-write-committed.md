@@ -108,3 +108,5 @@ The judge was wrong: `max_slowdown` bounds throttling, and it had judged that se
 `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost` in `internal/agent`; `source.TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped`, `pages.TestTheCheckInAPauseExcusesNoWrite` and
 `precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. `source.TestLateHandoversDoNotCostAVMItsCheck`, `source.TestAPauseIsCheckedOnlyIfItHasShownThatItHasTheTime`, `source.TestABurstOfFramesDoesNotCostAVMItsCheck`
 and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestNoStallOfADestinationCostsAVMItsCheck` covers the fourth attempt, and `source.TestNoBusySpellOfItsHostCostsAVMItsCheck` is marked for what is left. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
+
+**Runs.** The fifth attempt was played in a build whose checks always overlap. A planted write had its pause called off, and then arrived. No test brings a real domain to six late pauses.

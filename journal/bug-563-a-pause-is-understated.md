@@ -12,3 +12,5 @@ The watchdog does not: calling off a pause that is already too long would only a
 **What is left, by reading.** If the frozen keeper or libvirtd is then killed, nobody hears the event, and the attempt reports no such pause.
 
 `TestAPauseThatIsCalledOffIsReportedWhole` failed without the fix, for a frozen keeper. `TestAPauseIsNotReportedToLastAsLongAsItsAgentSleeps` guards the other side. Both passed four runs under load. `TestADomainsPauseIsReportedFromWhenQEMUBeganIt` checks a domain's figure.
+
+**Runs.** Its new lab test failed without the fix, and passed three runs with it. Without it, a pause of over 3 s was reported as 69 ms.

@@ -19,3 +19,5 @@ It leaves the definition and its marker to the ledger, as a power cut does. Dest
 **Tests.** `TestASourceDoesNotKeepACopyInDoubtThatHasDied` in `internal/agent`, and `TestStories/moves-both-die` in `test/audit`.
 
 **An independent review found** that the audit's story passed for any state but `in-doubt`. It now insists on `lost`.
+
+**Runs.** Its new lab test failed without the fix, and passed three runs with it.

@@ -11,3 +11,5 @@
 **Cost.** Such a stop waits for up to two minutes, and is then refused.
 
 **Test.** `TestAStopKeepsTheSnapshotOfATransientDomain`.
+
+**Runs.** Its new lab test failed without the fix, and passed three runs with it. The review's script passed once.

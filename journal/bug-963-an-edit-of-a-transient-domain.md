@@ -9,3 +9,5 @@
 **Cost.** Any other change of the live definition that the ledger has missed needs `--lose-state`. Such an edit is noted at the agent's next look, and not at once.
 
 **Tests.** `TestNoEvacuationDropsAnEditOfATransientDomain` and `libvirt.TestOnlyAnEditChangesATransientDomainsDigest`.
+
+**Runs.** Its new lab test failed without the fix, and passed three runs with it. The review's script passed once.

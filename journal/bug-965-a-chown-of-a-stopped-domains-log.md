@@ -9,3 +9,5 @@
 **What stays.** A `chown` between the domain's end and the agent's next description, normally seconds, still needs `--new-disk`.
 
 **Test.** `TestAChangeOfALogsOwnerMattersOnlyUntilItsDomainHasEnded`.
+
+**Runs.** The test failed without the fix, and passed 20 runs under load. The review's script passed once.

@@ -11,3 +11,5 @@
 **Cost.** A guest that has powered off holds its memory until it has a keeper.
 
 **Test.** `TestQEMUsGuestThatPowersOffBetweenTwoKeepersLeavesANote`.
+
+**Runs.** The test failed without the fix, and passed 20 runs under load.

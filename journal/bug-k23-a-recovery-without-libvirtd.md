@@ -7,3 +7,5 @@
 **Fix.** The agent asks the keeper too. It costs nothing.
 
 **Tests.** `TestRecoverySucceedsIfTheGuestRunsWithoutLibvirt`. `TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt` had required the wrong answer. It now sets a lock manager, so that its guest does stay paused.
+
+**Runs.** Its new lab test failed without the fix, and passed three runs with it.
