@@ -159,9 +159,6 @@ type lab struct {
 // if many labs do that at once, because its host must first supply the pages. The figure is a guess.
 const coresPerFilledGiB = 7
 
-// An emulated domain keeps up with its requests only while the cores beside it are idle. The figure is a guess.
-const domainRequestsPerCore = 200
-
 // newLab makes t parallel, and returns when the machine has room for the scenario.
 func newLab(t *testing.T, text string) *lab {
 	t.Helper()
@@ -179,14 +176,6 @@ func newLab(t *testing.T, text string) *lab {
 			cores += 1.0 / 3 // an emulated guest that falls far behind drops requests
 		} else if !s.Fleet.Modelled {
 			filled += vm.Group.Memory
-		}
-	}
-	for _, traffic := range s.Traffic {
-		for _, vm := range s.VMs() {
-			if vm.Group.Name == traffic.To && vm.Group.Hypervisor == fleet.Libvirt {
-				cores += traffic.Rate / domainRequestsPerCore
-				break
-			}
 		}
 	}
 	reserve(t, max(cores, coresPerFilledGiB*float64(filled)/float64(fleet.GiB)), need.Memory)
