@@ -31,7 +31,7 @@ func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*f
 	}
 	mayChangeSchedule := len(req.GetOrder().Places()) > 0 && !req.Order.DryRun && t.Jobs.HasFutureWindow()
 	job, err := t.Jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
-	if err == nil && mayChangeSchedule {
+	if err == nil && mayChangeSchedule && job.GetOutcome() != ferryv1.Refused {
 		err = t.coverSchedules(ctx)
 	}
 	return &ferryv1.SubmitJobResponse{Job: job}, err

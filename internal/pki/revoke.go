@@ -117,3 +117,8 @@ func (id *Identity) AwaitRevocation(ctx context.Context, state tls.ConnectionSta
 		}
 	}
 }
+
+// CheckNotRevoked fails if the identity has heard that its own certificate is revoked.
+func (id *Identity) CheckNotRevoked() error {
+	return id.Trusts(tls.ConnectionState{PeerCertificates: []*x509.Certificate{id.cert.Load().Leaf}})
+}

@@ -147,6 +147,10 @@ func (w *world) restoreStore(d dice) {
 		case "restarts":
 			w.takeBackup()
 			from = w.backup
+			from.orders = slices.Clone(from.orders)
+			for i := range from.orders {
+				from.orders[i].waiting = from.orders[i].withheld // a store that has lost nothing resumes its schedules by itself
+			}
 		case "is wiped":
 			from = backup{}
 		}

@@ -114,7 +114,7 @@ const spreadSlack = time.Second
 func (w *world) checkArrival(on *host, c *vmCopy) {
 	vm := c.spec
 	w.note("%s runs on %s", vm.Name, on.Name)
-	if answer := w.saidSafe[on.Name]; answer != "" {
+	if answer := w.saidSafe[on.Name]; answer != "" && (on.lie != claimsDoubt || c.move != nil) { // an operator boots a VM again on its host's word
 		w.fail(ruleSafe, "%s has come to %s, after %s said safe", vm.Name, on.Name, answer)
 	}
 	for _, h := range w.hosts {

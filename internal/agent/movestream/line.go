@@ -143,7 +143,20 @@ func (l *line) run() {
 		return
 	}
 	for _, c := range fleet.InOrder(l.calls) {
-		go c.followAlone()
+		if c.cancelled {
+			c.deliver(nil, errClosed)
+		} else {
+			go c.followAlone()
+		}
+	}
+}
+
+// noteCancelled keeps an order from being sent anew, if the agent turns out to have read neither it nor its cancellation.
+func (l *line) noteCancelled(move string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.calls { // any order
+		c.cancelled = c.cancelled || c.order.Move == move && c.order.To != ""
 	}
 }
 

@@ -42,10 +42,13 @@ type host struct {
 	clock     agentv1.Clock
 	requests  atomic.Int32
 	deadlines sync.Map // by move
+
+	answersAfter time.Duration // if it is old
 }
 
 func (h *host) Moves(ctx context.Context, stream *serverStream) error {
 	if h.isOld {
+		time.Sleep(h.answersAfter)
 		return h.UnimplementedAgentServiceHandler.Moves(ctx, stream)
 	}
 	return Serve(ctx, stream, h.clock, h)
@@ -163,6 +166,17 @@ func TestAGrantThatIsReadLateEndsNoLater(t *testing.T) {
 		got, _ := h.deadlines.Load("a")
 		if early := deadline.Sub(got.(time.Time)); early < 0 || early > 10*time.Millisecond {
 			t.Errorf("the source's deadline is %v before the controller's", early)
+		}
+	})
+}
+
+// Bug 984.
+func TestAnOldAgentIsNotSentAnOrderThatHasBeenCancelled(t *testing.T) {
+	withHost(t, true, func(t *testing.T, h *host, sources *Sources) {
+		h.answersAfter = time.Second
+		time.AfterFunc(h.answersAfter/2, func() { _ = sources.Cancel(t.Context(), orderFor("db"), "cancelled", false) })
+		if report, err := sources.Follow(t.Context(), orderFor("db"), ignore); err == nil {
+			t.Errorf("the cancelled move has ended %s", report.Outcome)
 		}
 	})
 }

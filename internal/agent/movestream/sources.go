@@ -134,15 +134,22 @@ func (s *Sources) Grant(ctx context.Context, move Order, grant control.Grant) er
 // Cancel aborts a move that a call of Follow is following. With postpone, the destination keeps
 // what was sent.
 func (s *Sources) Cancel(ctx context.Context, move Order, reason string, postpone bool) error {
+	if l := s.lineTo(move.From); l != nil {
+		l.noteCancelled(move.Move)
+	}
 	return s.instruct(ctx, move, func() *agentv1.Instruction {
 		return &agentv1.Instruction{Cancel: &agentv1.CancelRequest{Vm: move.VM, Move: move.Move, Reason: reason, Postpone: postpone}}
 	})
 }
 
-func (s *Sources) instruct(ctx context.Context, move Order, compose func() *agentv1.Instruction) error {
+func (s *Sources) lineTo(host string) *line {
 	s.mu.Lock()
-	l := s.lines[move.From]
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	return s.lines[host]
+}
+
+func (s *Sources) instruct(ctx context.Context, move Order, compose func() *agentv1.Instruction) error {
+	l := s.lineTo(move.From)
 	if l == nil {
 		return errClosed
 	}
@@ -157,6 +164,8 @@ type call struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	arrived chan struct{}
+
+	cancelled bool // line.mu guards it
 
 	mu            sync.Mutex
 	latest, final *agentv1.Progress

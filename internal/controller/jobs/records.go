@@ -262,7 +262,7 @@ func decode(documents []ledger.Document) (jobs []*ferryv1.Job) {
 		switch isTask := strings.Contains(name, "/"); {
 		case isTask && proto.Unmarshal(d.Value, task) == nil:
 			tasks[name] = task
-		case !isTask && proto.Unmarshal(d.Value, record) == nil && record.Order.GetId() == name && job.CheckOrder(record.Order) == nil:
+		case !isTask && proto.Unmarshal(d.Value, record) == nil && record.Order.GetId() == name && job.CheckStoredOrder(record.Order) == nil:
 			jobs = append(jobs, record)
 		default:
 			slog.Error("ignoring a damaged record of a job", "key", d.Key)

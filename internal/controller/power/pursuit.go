@@ -205,7 +205,7 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	p.besideDisk = []string{p.vm.Host}
 	if host, _ := d.Fleet.Host(p.vm.Host); !plan.In(host.Host, p.goal.At) {
 		return outcome.Refusef("the disk of %s is on the drive of %s, so no other host can boot it\n  try: ferry vm start %[1]s, and then ferry move %[1]s --to %[3]s", p.vm.Name, host.Name, p.goal.At)
-	} else if host.Cordoned && p.vm.Stopped && !p.goal.MayStay && p.goal.Job == "" {
+	} else if host.Cordoned && (p.vm.Stopped || p.vm.State == ferryv1.Lost) && !p.goal.MayStay && p.goal.Job == "" {
 		return outcome.Refusef("the disk of %s is on the drive of %s, which is cordoned or drained\n  try: ferry drain %[2]s, which takes the disk along, or reopen that host; then repeat this command", p.vm.Name, host.Name)
 	}
 	return nil

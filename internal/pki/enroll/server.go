@@ -11,6 +11,7 @@ package enroll
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/x509"
@@ -274,6 +275,12 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 	if holder == s.Identity.Peer { // only a controller can let one join again, so the client must find another that works
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s does not revoke itself, which could leave the cluster with no controller; start or join another controller first", holder))
 	}
+	if holder.Role == pki.Controller { // the store refuses a revoked controller only moments later
+		err := s.Ledger.HearRevocation(ctx, s.Identity.Peer)
+		if err = cmp.Or(err, s.Identity.CheckNotRevoked()); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+	}
 	if !req.Force {
 		if err := s.checkKnown(ctx, holder); err != nil {
 			return nil, unavailable(err)
@@ -332,9 +339,10 @@ func denied(format string, args ...any) error {
 	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf(format, args...))
 }
 
-// unavailable tells the caller to ask another controller, unless err is a refusal.
+// unavailable tells the caller to ask another controller, unless err is a refusal. If the store denies this
+// controller, as after its revocation, that is no refusal of the caller.
 func unavailable(err error) error {
-	if refusal, ok := err.(*connect.Error); ok {
+	if refusal, ok := err.(*connect.Error); ok && (refusal.Code() != connect.CodePermissionDenied || !connect.IsWireError(err)) {
 		return refusal
 	}
 	return connect.NewError(connect.CodeUnavailable, err)

@@ -34,18 +34,11 @@ const maxReasonBytes = 200
 
 // CheckOrder says what is wrong with an order, whatever the state of the fleet.
 func CheckOrder(order *ferryv1.Order) error {
-	goals := 0
-	for _, named := range []bool{order.Drain != "", len(order.Move) > 0, order.ReturnTo != ""} {
-		if named {
-			goals++
-		}
+	if err := CheckStoredOrder(order); err != nil {
+		return err
 	}
 	preferences := plan.NewPreferences(order.Prefer, order.Avoid)
 	switch {
-	case !validID.MatchString(order.Id):
-		return fmt.Errorf("%q is not a valid job id; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
-	case goals != 1:
-		return errors.New("an order must name exactly one of these: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
 	case len(order.Move) == 0 && order.To != "":
 		return errors.New("only a move can name its destination; leave out `to`, and exclude the hosts that should not be used")
 	case len(order.Dropped) > 0:
@@ -78,20 +71,38 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("a drain that overrides its VMs' policies is kept on record, and needs a reason; add --reason")
 	case len(order.Policy.GetRequire()) > 0:
 		return errors.New("no order can change the labels that a VM requires; use `ferry vm policy --require`")
-	case order.At != nil && (!order.At.IsValid() || order.At.AsTime().Year() > lastYear):
-		return errors.New("the time in `at` is out of range")
-	case slices.ContainsFunc([]*durationpb.Duration{order.Deadline, order.Keep, order.Policy.GetMaxSilence()}, isMalformed):
-		return errors.New("a duration is malformed: its nanos must be less than a second, and have the sign of its seconds")
 	case order.Keep.AsDuration() < 0 || order.Keep.AsDuration() > maxKeep:
 		return fmt.Errorf("copies cannot be kept for %v; give a duration such as 24h, and at most %v", order.Keep.AsDuration(), maxKeep)
 	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
 		return fmt.Errorf("a deadline of %v is out of range; give a duration such as 20m", order.Deadline.AsDuration())
 	}
-	_, errPolicy := order.Policy.Apply(fleet.DefaultPolicy)
 	if order.AheadBandwidth != 0 && order.At == nil {
 		return errors.New("--ahead-bandwidth holds until a window opens, so it needs --at; cap any other job with --bandwidth")
 	}
-	return cmp.Or(errPolicy, CheckReason(order.Reason), CheckBandwidth(order.Bandwidth), CheckBandwidth(order.AheadBandwidth))
+	return CheckReason(order.Reason)
+}
+
+// CheckStoredOrder is the part of CheckOrder without which no job can run. The rest is only for new
+// orders: the controller changes a stored one, and an earlier release may have accepted more.
+func CheckStoredOrder(order *ferryv1.Order) error {
+	goals := 0
+	for _, named := range []bool{order.Drain != "", len(order.Move) > 0, order.ReturnTo != ""} {
+		if named {
+			goals++
+		}
+	}
+	switch {
+	case !validID.MatchString(order.Id):
+		return fmt.Errorf("%q is not a valid job id; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
+	case goals != 1:
+		return errors.New("an order must name exactly one of these: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
+	case order.At != nil && (!order.At.IsValid() || order.At.AsTime().Year() > lastYear):
+		return errors.New("the time in `at` is out of range")
+	case slices.ContainsFunc([]*durationpb.Duration{order.Deadline, order.Keep, order.Policy.GetMaxSilence()}, isMalformed):
+		return errors.New("a duration is malformed: its nanos must be less than a second, and have the sign of its seconds")
+	}
+	_, errPolicy := order.Policy.Apply(fleet.DefaultPolicy)
+	return cmp.Or(errPolicy, CheckBandwidth(order.Bandwidth), CheckBandwidth(order.AheadBandwidth))
 }
 
 // isMalformed reports whether a duration cannot be written as JSON. Nor could any list of jobs that had it.
