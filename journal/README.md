@@ -656,6 +656,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 981: a sparse base image stalls a drain](bug-981-a-sparse-base.md) | Fixed. |
 | [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
 | [Bug 870: a discarded copy of a disk gets its real name](bug-870-a-discarded-copy-gets-its-name.md) | Fixed. |
+| [Bug 982: a new leader drops a stored job as damaged](bug-982-a-stored-job-is-dropped.md) | Fixed. |
+| [Bug 984: a cancelled move is sent to an old agent](bug-984-a-cancelled-order-to-an-old-agent.md) | Fixed. |
 
 ## Writing an entry
 
