@@ -20,3 +20,6 @@ A rollout's command is still in the clear.
 **Tests.** `TestABackupShowsNoSecretOfADomain`, which was marked to fail, and `TestOnlyTheControlPlanesKeysOpenABackupsDefinitions`, which restores on new machines after two rotations.
 The tests of stored data open earlier releases' backups.
 The new test passed 20 runs under load.
+
+**An independent review found two gaps.** A continuous file had no seal for a member that was away when it began, or had renewed its key. The controller now looks at the members' certificates every 10 s, and begins the file again for a new one.
+And a controller that joined after a rotation lacked the former keys. It is now given them. The tests are `TestAContinuousBackupIsSealedForAMemberThatWasAway` and `TestAControllerThatJoinsGetsTheFormerAuthorities`, and neither was run without its fix.

@@ -12,3 +12,5 @@ Fixed. An independent review of clients found it.
 
 **Test.** `TestARenamedInterfaceLeavesNoPortBehind`. Both its cases failed without the fix.
 It passed 20 runs under load.
+
+**The first fix went by the index alone.** An independent review had it adopt a stranger's interface with the same index. An interface must now still have Ferry's program, or its port is closed. `TestAStrangerWithAPortsIndexIsNotAdopted` failed without that.

@@ -5,7 +5,7 @@ Independent reviews left these leads. Each test below failed before its fix. The
 | Bug | What happened | Cause and fix | Test |
 | --- | --- | --- | --- |
 | 904 | After a restart of the store, a host that was passed over did not get the route of a VM whose new host was silent. | Pushes left out records that no host had claimed. They now have them, since a kernel takes only a newer route. | `TestASilentHostGetsTheRouteOfAVMWhoseHostHasBeenSilentSinceARestart` |
-| 905 | A router's interface was refused once that router had given it an IPv6 address. | [The guard of uplinks](bug-537-the-uplink-becomes-a-port.md) counted advertised addresses and routes. It no longer does, and so does not protect an interface that has nothing else. | `TestOnlyAnInterfaceThatTheHostCanSpareBecomesAPort` |
+| 905 | A router's interface was refused once that router had given it an IPv6 address. | [The guard of uplinks](bug-537-the-uplink-becomes-a-port.md) counted advertised addresses and routes. With `--router` it no longer does. A first fix excused them for any VM, and a review had it take a host's storage network. | `TestOnlyAnInterfaceThatTheHostCanSpareBecomesAPort` |
 | 906 | A webhook whose token was replaced skipped its backlog. | Its position was kept by URL. A new URL now takes over from a removed one of the same host. | `TestAWebhookKeepsItsBacklogWhenItsTokenIsReplaced` |
 | 907 | `vm create` of an external VM exited 0 for another `--at`, and changed nothing. | The host was not compared. It is now, for external VMs. | `TestAnExternalVMIsNotSaidToBeCreatedOnAnotherHost` |
 | 908 | Deleting eight VMs with specs of 600 KiB exited 1. | A hundred deletions shared a write, whatever their size. | `TestVMsWithLargeSpecsCanBeDeletedTogether` |

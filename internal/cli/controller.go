@@ -88,6 +88,7 @@ func controllerCommand() *cobra.Command {
 			return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, gate.Guard(c.Handler())))
 		})
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors, Certs: node.Certs}
+		server.Former = former
 		server.IsForgotten = c.IsForgotten
 		server.ForgottenHosts = c.ForgottenHosts
 		server.LedgerIsWhole = c.LedgerIsWhole

@@ -37,8 +37,11 @@ func TestAListThatCannotBeWrittenFails(t *testing.T) {
 	defer full.Close()
 	root.SetOut(full)
 	root.SetErr(io.Discard)
-	if code := execute(t.Context(), root, []string{"host", "list", "--config", r.config}); code != exitFailed {
-		t.Errorf("the exit code is %d", code)
+	r.expect(0, createDB)
+	for _, noun := range []string{"host", "vm"} {
+		if code := execute(t.Context(), root, []string{noun, "list", "--config", r.config}); code != exitFailed {
+			t.Errorf("the exit code of %s list is %d", noun, code)
+		}
 	}
 }
 

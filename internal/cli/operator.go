@@ -114,15 +114,19 @@ func plain(err error) error {
 // print writes result as JSON if that was asked for, and otherwise calls text.
 func (c *console) print(result any, text func(w io.Writer)) error {
 	if !c.json {
-		out := bufio.NewWriter(c.out)
-		text(out)
-		c.unwritten = cmp.Or(c.unwritten, out.Flush())
+		c.printText(text)
 		return nil
 	}
 	encoder := json.NewEncoder(c.out)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(result)
+}
+
+func (c *console) printText(text func(w io.Writer)) {
+	out := bufio.NewWriter(c.out)
+	text(out)
+	c.unwritten = cmp.Or(c.unwritten, out.Flush())
 }
 
 // apiJSON encodes a message of the API with the field names of its reference.

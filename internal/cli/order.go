@@ -207,12 +207,12 @@ func (c *console) awaitMemoryChecks(ctx context.Context, job *ferryv1.Job) *ferr
 // showConclusion is conclude, but for the exit code that the memory checks call for.
 func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 	if !c.json {
-		show.Outcome(c.out, job)
+		c.printText(func(w io.Writer) { show.Outcome(w, job) })
 	}
 	c.explainEmptyReturn(ctx, job)
 	homes := c.hostsAfterReturn(ctx, job)
 	if !c.json && len(homes) > 0 {
-		show.Reopened(c.out, "back in service", job.Order.ReturnTo, homes)
+		c.printText(func(w io.Writer) { show.Reopened(w, "back in service", job.Order.ReturnTo, homes) })
 	}
 	if err := c.confirmSafe(ctx, jobResult{job: job}); err != nil {
 		return err

@@ -5,11 +5,17 @@ import (
 	"compress/gzip"
 	"context"
 	"io"
+	"net"
+	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/install"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
@@ -87,4 +93,27 @@ func TestOnlyTheControlPlanesKeysOpenABackupsDefinitions(t *testing.T) {
 			t.Errorf("with %+v, the definition is %q", c, got)
 		}
 	}
+}
+
+func TestAContinuousBackupIsSealedForAMemberThatWasAway(t *testing.T) {
+	t.Parallel()
+	r, dir := newBareRig(t, storetest.Start(t)), t.TempDir()
+	must.Do(t, r.ledger.PutDocument(t.Context(), ledgerv1.DefinitionPrefix+"db", []byte("secret")))
+	late, addr := r.store.Identity(pki.Store, "late"), storetest.Loopback()
+	client := ledger.Open(r.store.Identity(pki.Controller, "controller"), append(slices.Clone(r.store.Addrs), addr))
+	defer client.Close()
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { client.KeepBackups(t.Context(), dir, func(context.Context) bool { return true }) })
+	open := func() error {
+		file, _ := os.ReadFile(filepath.Join(dir, must.Get(r.ledger.Incarnation(t.Context()))+".backup")) // there may be none yet
+		_, err := ledger.ParseBackup(file, late)
+		return err
+	}
+	r.await("there is a backup", func() bool { return open() == ledger.ErrSealed })
+	listener := must.Get(net.Listen("tcp", netip.AddrPortFrom(addr, fleet.StorePort).String()))
+	running.Go(func() {
+		_ = daemon.Serve(t.Context(), listener, late, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	})
+	r.await("the late member can open it", func() bool { return open() == nil })
 }

@@ -283,7 +283,7 @@ func (c *console) deleteVMs(ctx context.Context, args []string, request *ferryv1
 
 func (c *console) printVMs(vms []*ferryv1.VM, table func(io.Writer, []*ferryv1.VM)) error {
 	if !c.json {
-		table(c.out, vms)
+		c.printText(func(w io.Writer) { table(w, vms) })
 		return nil
 	}
 	list := make([]listedVM, len(vms))

@@ -95,8 +95,8 @@ func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(contex
 	return errors.Join(c.appendChanges(ctx, w, file, key, room), file.Close())
 }
 
-// appendChanges appends the watch's changes to the file, until the watch ends or the file has grown
-// by room bytes.
+// appendChanges appends the watch's changes to the file, until the watch ends, the file has grown
+// by room bytes, or a member could not open it.
 func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key backupKey, room int) error {
 	ctx, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
@@ -111,6 +111,10 @@ func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key
 	watching.Go(func() {
 		defer stop()
 		w.run(ctx, c.members)
+	})
+	watching.Go(func() {
+		defer stop()
+		c.awaitNewMember(ctx, key)
 	})
 
 	for more := true; more && room > 0; {

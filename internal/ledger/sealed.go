@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A backup encrypts domains' definitions, which hold passwords, UEFI variables and TPM states. Each
@@ -32,19 +33,25 @@ import (
 // ErrSealed means that none of the given keys opens a backup's definitions.
 var ErrSealed = errors.New("its definitions of domains are encrypted, and no key here opens them")
 
-// memberKeyTimeout is how long a backup waits for a member's certificate. It is a guess.
-const memberKeyTimeout = 2 * time.Second
+// A backup waits memberKeyTimeout for a member's certificate, and a continuous one asks again after
+// memberKeyInterval. Both are guesses.
+const (
+	memberKeyTimeout  = 2 * time.Second
+	memberKeyInterval = 10 * time.Second
+)
 
 // A backupKey encrypts the definitions in one file.
 type backupKey struct {
 	cipher.AEAD
-	seals []byte
+	seals   []byte
+	members []*x509.Certificate // those for which it is sealed
 }
 
 func (c *Client) newBackupKey(ctx context.Context) (key backupKey, err error) {
 	secret := make([]byte, pki.SecretBytes)
 	rand.Read(secret)
-	if key.seals, err = c.id.Seal(secret, c.membersCertificates(ctx)); err == nil {
+	key.members = c.membersCertificates(ctx)
+	if key.seals, err = c.id.Seal(secret, key.members); err == nil {
 		key.AEAD, err = newCipher(secret)
 	}
 	return key, err
@@ -77,6 +84,13 @@ func (c *Client) membersCertificates(ctx context.Context) []*x509.Certificate {
 	}
 	calls.Wait()
 	return slices.DeleteFunc(certs, func(cert *x509.Certificate) bool { return cert == nil })
+}
+
+// awaitNewMember returns once a member shows a certificate for which the key is not sealed, or ctx has ended.
+func (c *Client) awaitNewMember(ctx context.Context, key backupKey) {
+	isNew := func(cert *x509.Certificate) bool { return !slices.ContainsFunc(key.members, cert.Equal) }
+	for wait.For(ctx, memberKeyInterval) && !slices.ContainsFunc(c.membersCertificates(ctx), isNew) {
+	}
 }
 
 func isSecret(r *ledgerv1.Record) bool {

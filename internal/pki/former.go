@@ -22,17 +22,60 @@ func LoadFormerAuthorities(dir string) (former []*Authority, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if former, err = parseEachAuthority(text); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return former, nil
+}
+
+func parseEachAuthority(text []byte) (all []*Authority, err error) {
 	for one := range bytes.SplitAfterSeq(text, []byte("-----END PRIVATE KEY-----")) {
 		if len(bytes.TrimSpace(one)) == 0 {
 			continue
 		}
 		authority, err := ParseAuthority(one)
 		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, err)
+			return nil, err
 		}
-		former = append(former, authority)
+		all = append(all, authority)
 	}
-	return former, nil
+	return all, nil
+}
+
+func marshalEach(all []*Authority) (text []byte) {
+	for _, a := range all {
+		text = append(text, a.Marshal()...)
+	}
+	return text
+}
+
+// MarshalWithFormer is what a controller that joins is given. ParseAuthority reads it as just a.
+func (a *Authority) MarshalWithFormer(former []*Authority) []byte {
+	return append(a.Marshal(), marshalEach(former)...)
+}
+
+// SaveWithFormer writes what MarshalWithFormer gave into dir. The authorities that dir had become former ones.
+func SaveWithFormer(dir string, text []byte) error {
+	present, err := ParseAuthority(text)
+	if err != nil {
+		return err
+	}
+	former, err := parseEachAuthority(text)
+	if err != nil {
+		return err
+	}
+	own, _ := loadEveryAuthority(dir) // a machine may join again because they are damaged
+	for _, a := range own {
+		if !slices.ContainsFunc(former, func(given *Authority) bool { return given.cert.Equal(a.cert) }) {
+			former = append(former, a)
+		}
+	}
+	if len(former) > 1 {
+		if err := writeFile(dir, FormerAuthoritiesFile, marshalEach(former[1:])); err != nil {
+			return err
+		}
+	}
+	return present.Save(dir)
 }
 
 // loadEveryAuthority returns the former authorities in dir, and then the present one.
@@ -62,9 +105,5 @@ func keepAsFormer(dir string) error {
 	} else if err != nil {
 		return err
 	}
-	var text []byte
-	for _, a := range all {
-		text = append(text, a.Marshal()...)
-	}
-	return writeFile(dir, FormerAuthoritiesFile, text)
+	return writeFile(dir, FormerAuthoritiesFile, marshalEach(all))
 }

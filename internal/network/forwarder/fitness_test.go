@@ -60,12 +60,14 @@ func TestAHostWhoseTunnelCannotBeMendedTakesNoVM(t *testing.T) {
 // Bug 537.
 func TestOnlyAnInterfaceThatTheHostCanSpareBecomesAPort(t *testing.T) {
 	const pair = "ip link add x up type veth peer y; ip link set y up; "
+	const advertised = "ip address add 2001:db8::5/64 dev x valid_lft 3600 preferred_lft 3600; ip -6 route add default via fe80::1 dev x proto ra"
 	const bridged = "ip link add name br up type bridge; ip link set dev x master br; ip address add 192.0.2.1/24 dev br; "
 	for _, test := range []struct{ name, setUp, refusal string }{
 		{"spare", pair, ""},
 		{"a container's port", pair + bridged, ""},
 		{"a TAP on the host's bridge", "ip tuntap add x mode tap; " + bridged + "ip route add 198.51.100.0/24 via 192.0.2.2", ""},
-		{"what a router has advertised", pair + "ip address add 2001:db8::5/64 dev x valid_lft 3600 preferred_lft 3600; ip -6 route add default via fe80::1 dev x proto ra", ""},
+		{"a router's advertised address", pair + advertised, ""},
+		{"any other advertised address", pair + advertised, "the address"},
 		{"an address", pair + "ip address add 192.0.2.1/24 dev x", "the address"},
 		{"an IPv6 address", pair + "ip address add 2001:db8::1/64 dev x", "the address"},
 		{"a route in another table", pair + "ip route add default dev x table 7", "a route"},
@@ -77,7 +79,9 @@ func TestOnlyAnInterfaceThatTheHostCanSpareBecomesAPort(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			a, _, _ := newHosts(t)
 			a.sh(test.setUp)
-			if _, err := a.Attach("x", vm); (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
+			nic := vm
+			nic.Router = strings.HasPrefix(test.name, "a router")
+			if _, err := a.Attach("x", nic); (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
 				t.Errorf("got %v, want a refusal for %q", err, test.refusal)
 			}
 		})

@@ -12,7 +12,7 @@ import (
 
 // checkIsSpare keeps a mistyped name from cutting off the host. A port takes every frame that its
 // interface receives, so the host must have no use for them, directly or through a device above.
-func (f *Forwarder) checkIsSpare(link netlink.Link) error {
+func (f *Forwarder) checkIsSpare(link netlink.Link, leadsToRouter bool) error {
 	addrs, errAddrs := wholeDump(func() ([]netlink.Addr, error) { return f.links.AddrList(nil, netlink.FAMILY_ALL) })
 	links, errLinks := wholeDump(f.links.LinkList)
 	routes, errRoutes := wholeDump(func() ([]netlink.Route, error) {
@@ -21,7 +21,7 @@ func (f *Forwarder) checkIsSpare(link netlink.Link) error {
 	if err := errors.Join(errAddrs, errLinks, errRoutes); err != nil {
 		return fmt.Errorf("find out whether the host uses that interface: %w", err)
 	}
-	if use := (hostDevices{f.self.AsSlice(), addrs, links, routes}).useOf(link); use != "" {
+	if use := (hostDevices{f.self.AsSlice(), addrs, links, routes}).useOf(link, leadsToRouter); use != "" {
 		return fmt.Errorf("the host itself uses that interface: %s; name one that the host has no use for", use)
 	}
 	return nil
@@ -36,19 +36,19 @@ type hostDevices struct {
 }
 
 // useOf says what the host needs an interface for, or "".
-func (h hostDevices) useOf(link netlink.Link) string {
+func (h hostDevices) useOf(link netlink.Link, leadsToRouter bool) string {
 	own := link.Attrs()
 	if slices.Contains([]string{tunnelName, checksumEntrance, checksumExit}, own.Name) {
 		return "it is one of Ferry's own devices"
 	}
 	for _, addr := range h.addrs {
-		isAutomatic := addr.IP.To4() == nil && addr.Flags&unix.IFA_F_PERMANENT == 0 // the router behind the interface may have advertised it
+		isAutomatic := leadsToRouter && addr.IP.To4() == nil && addr.Flags&unix.IFA_F_PERMANENT == 0 // the router behind the interface may have advertised it
 		if addr.LinkIndex == own.Index && !comesWithIPv6(addr.IP) && !isAutomatic {
 			return "it has the address " + addr.IP.String()
 		}
 	}
 	for _, route := range h.routes {
-		isAutomatic := route.Family == unix.AF_INET6 && (route.Protocol == unix.RTPROT_RA || route.Protocol == unix.RTPROT_KERNEL)
+		isAutomatic := leadsToRouter && route.Family == unix.AF_INET6 && (route.Protocol == unix.RTPROT_RA || route.Protocol == unix.RTPROT_KERNEL)
 		if slices.Contains(linksOf(route), own.Index) && !isAutomatic && (route.Dst == nil || !comesWithIPv6(route.Dst.IP)) {
 			return "a route leads through it"
 		}

@@ -103,6 +103,9 @@ func (f *Forwarder) findUnadoptedLink(nic fleet.NIC) netlink.Link {
 	if _, adopted := f.connected.Load(port.Ifindex); err != nil || adopted || isOwnTAP(link) {
 		return nil
 	}
+	if isSame, _ := f.hasProgram(link); !isSame { // another interface may have been given the index
+		return nil
+	}
 	return link
 }
 
@@ -132,7 +135,7 @@ func (f *Forwarder) AttachForeignTAP(ifindex int, nic fleet.NIC, handOver func()
 func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
 	var guest kernelGuest
 	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) != nil {
-		return cmp.Or(f.checkIsSpare(link), f.CheckPorts([]fleet.NIC{nic}))
+		return cmp.Or(f.checkIsSpare(link, nic.Router), f.CheckPorts([]fleet.NIC{nic}))
 	}
 	if guest.Key != keyOf(location.KeyOf(nic)) {
 		return fmt.Errorf("that interface belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))
@@ -284,7 +287,7 @@ func (f *Forwarder) forgetVanishedPorts() error {
 			continue
 		}
 		nic := fleet.NIC{VNI: guest.Key.Vni, MAC: guest.Key.Mac.Bytes}
-		if port := (&Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP}); port.hasVanished() {
+		if port := (&Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP}); port.InterfaceRemoved() {
 			vanished = append(vanished, port)
 		}
 	}

@@ -34,3 +34,16 @@ func TestARenamedInterfaceLeavesNoPortBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrangerWithAPortsIndexIsNotAdopted(t *testing.T) {
+	a, _, _ := newHosts(t)
+	a.sh("ip link add x index 77 type veth peer y")
+	must.Do(t, must.Get(a.Attach("x", vm)).Deliver())
+	a.Close()
+	a.sh("ip link delete x; ip link add stranger index 77 type veth peer y")
+	a.open()
+	if _, err := a.Attach("x", vm); err == nil {
+		t.Error("the stranger is attached")
+	}
+	must.Do(t, each(a.kernel.Ports, func(_ kernelKey, port kernelPort) { t.Errorf("interface %d gets the tenant's frames", port.Ifindex) }))
+}

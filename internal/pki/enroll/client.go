@@ -106,11 +106,7 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 		return joined, err
 	}
 	if len(resp.AuthorityKey) > 0 {
-		authority, err := pki.ParseAuthority(resp.AuthorityKey)
-		if err == nil {
-			err = authority.Save(dir)
-		}
-		if err != nil {
+		if err := pki.SaveWithFormer(dir, resp.AuthorityKey); err != nil {
 			return joined, err
 		}
 	}

@@ -52,6 +52,8 @@ const (
 
 // A Server answers enrollv1.
 type Server struct {
+	Former []*pki.Authority // are only passed on to controllers that join
+
 	Authority         *pki.Authority
 	Identity          *pki.Identity
 	Ledger            *ledger.Client
@@ -177,7 +179,7 @@ func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.
 	resp := &enrollv1.JoinResponse{Certificate: certificate, Authorities: s.Identity.MarshalAuthorities(), Store: texts(s.Store), Reflectors: texts(s.Reflectors)}
 	resp.Revoked = ledger.Distrusted(s.Identity)
 	if holder.Role == pki.Controller {
-		resp.AuthorityKey = s.Authority.Marshal()
+		resp.AuthorityKey = s.Authority.MarshalWithFormer(s.Former)
 	}
 	if holder.Role == pki.Host {
 		host, err := s.Ledger.Host(ctx, holder.Name)
