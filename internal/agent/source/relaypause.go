@@ -107,7 +107,7 @@ func (c *convergence) step() error {
 	q := c.qemu
 	now, _ := c.progress.read()
 	grant, policy := now.Grant, now.Grant.PolicyFor(c.spec.Policy)
-	timeLeft := time.Until(grant.Deadline.Add(-precopy.Closing(grant.Profile, policy)))
+	timeLeft := timeToPause(grant, policy)
 	wantsPause := q.MayPause() || c.downtime > 0
 	switch {
 	case q.running.Err() != nil:

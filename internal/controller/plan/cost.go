@@ -3,6 +3,7 @@ package plan
 import (
 	"math"
 	"sort"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -47,6 +48,11 @@ func (m *Transfer) SetProfile(p precopy.Profile) {
 
 // Cost is the move's cost on the path that it was last planned for.
 func (m *Transfer) Cost() Cost { return m.costs.last }
+
+// LeastTime is how long the move takes with its path, and its source's cores for compression, to itself.
+func (m *Transfer) LeastTime() time.Duration {
+	return scale(m.Cost().Time, 1/m.profile.Compression.Gain(m.Cost().Path))
+}
 
 // fitsAt reports whether the move can keep its VM's policy at that rate.
 func (m *Transfer) fitsAt(rate fleet.Rate) bool {

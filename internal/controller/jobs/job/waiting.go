@@ -200,7 +200,7 @@ func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) 
 
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.
 func (s *State) failIfTooLate(task *Task, now time.Time) {
-	needs := task.Cost().Time
+	needs := task.LeastTime()
 	if task.Held || task.To == "" || task.Parent.Paused {
 		needs = 0 // its forecast may still change, as it does if an operator lifts a cap
 	}

@@ -33,3 +33,18 @@ func TestAMoveIsRefusedIfItsPauseCouldNotBeginInTime(t *testing.T) {
 		}
 	}
 }
+
+// Bug 921. The memory needs 87 s of the link as it is, and the job has a minute.
+func TestAMoveThatFitsOnlyByCompressionIsStarted(t *testing.T) {
+	for ratio, want := range map[float64]string{1: "end aborted", 3: "start to r1h0"} {
+		s := newStory(&ferryv1.Order{Move: []string{"a"}, To: "r1h0"})
+		for _, h := range s.hosts {
+			h.Link = 100 * fleet.Mbit
+		}
+		s.task.SetProfile(precopy.Profile{Memory: fleet.GiB, NonZero: fleet.GiB, Compression: precopy.Compression{Ratio: ratio, Cores: 4}})
+		s.task.NotBefore = s.now.Add(time.Second)
+		if got := s.turn(0) + s.turn(2*time.Second); got != want {
+			t.Errorf("if the memory shrinks %v times, the job does %q, want %q: %s", ratio, got, want, s.task.Reason)
+		}
+	}
+}
