@@ -58,7 +58,11 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		r.work.Go(func() { r.probe(a.Probe) })
 	case job.FetchProfiles:
 		r.startOnce("profile "+a.Host, func() {
-			if all := r.refreshProfiles(a.Tasks); !all {
+			all := true
+			for some := range slices.Chunk(a.Tasks, profilesAtOnce) {
+				all = r.refreshProfiles(some) && all
+			}
+			if !all {
 				wait.For(r.term, tick) // the next turn will ask again
 			}
 		})

@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A stage is a real runner, with agents that only act their part: they write to
@@ -57,14 +58,16 @@ type stage struct {
 	deaf     string                 // a host that only the controller cannot reach
 	ahead    *time.Duration         // of the ledger's time as the hosts have it; nil if they have none
 	timeless map[string]bool        // the hosts that have lost that time
-	rebooted string                 // a host that has lost its routes
-	copies   map[string]string      // each VM's host
-	moves    map[string]*act
-	gate     chan struct{}                             // moves finish only while it is closed
-	fate     func(vm, to string) (abort *trace.Report) // nil lets a move commit
-	late     map[string]*agentv1.SendRequest           // unless nil: by VM, the orders that their sources have yet to read
-	watch    func() []precopy.Point                    // how a VM writes; nil for not at all
-	state    func(*agentv1.Copy)                       // unless nil, it adds to what a host says of a copy
+
+	profileTime time.Duration     // that a host takes for each VM
+	rebooted    string            // a host that has lost its routes
+	copies      map[string]string // each VM's host
+	moves       map[string]*act
+	gate        chan struct{}                             // moves finish only while it is closed
+	fate        func(vm, to string) (abort *trace.Report) // nil lets a move commit
+	late        map[string]*agentv1.SendRequest           // unless nil: by VM, the orders that their sources have yet to read
+	watch       func() []precopy.Point                    // how a VM writes; nil for not at all
+	state       func(*agentv1.Copy)                       // unless nil, it adds to what a host says of a copy
 }
 
 // An act is one move, which goes on whether or not anybody listens.
@@ -364,7 +367,11 @@ func (a actor) Learn(_ context.Context, req *connect.Request[agentv1.LearnReques
 	return connect.NewResponse(&agentv1.LearnResponse{}), nil
 }
 
-func (a actor) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
+func (a actor) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
+	var each time.Duration
+	if a.with(func() { each = a.profileTime }); each > 0 && !wait.For(ctx, each*time.Duration(len(req.Msg.Vms))) {
+		return nil, ctx.Err()
+	}
 	profiles := map[string]*agentv1.Profile{}
 	for _, vm := range req.Msg.Vms {
 		profile := precopy.Profile{Memory: fleet.MiB, NonZero: fleet.MiB}

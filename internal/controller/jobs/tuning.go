@@ -13,6 +13,10 @@ const (
 	// a second, and a call that asks whether a host can run a guest.
 	agentCallTimeout = 3 * time.Second
 
+	// A running job asks a host for profilesAtOnce in each call. A host that is short of CPU could not
+	// measure 80 within agentCallTimeout, however often it was asked. The number is a guess.
+	profilesAtOnce = 12
+
 	// dryRunCallTimeout takes its place when a dry run has hosts check domains. One domain has taken
 	// 3.1 s on an overloaded host; the rest is a guess.
 	dryRunCallTimeout = 15 * time.Second

@@ -202,7 +202,10 @@ func (t *Task) Blocked() bool { return !t.BlockedSince.IsZero() }
 
 // awaitsProfile turns false in the end, since a profile only serves forecasts.
 func (t *Task) awaitsProfile(now time.Time) bool {
-	return !t.Profiled && (t.unprofiledSince.IsZero() || now.Sub(t.unprofiledSince) < profilePatience)
+	if t.Profiled || t.unprofiledSince.IsZero() {
+		return !t.Profiled
+	}
+	return now.Sub(t.unprofiledSince) < min(profilePatience, t.Parent.Cutoff().Sub(t.unprofiledSince)/profilePatienceDivisor)
 }
 
 // AssumeIdle plans for a VM that has not been profiled as if it wrote nothing. That

@@ -109,7 +109,9 @@ const (
 
 	// profilePatience is how long a move waits for a profile from a host that answers otherwise. It
 	// is a guess: a profile takes a quarter of a second, and a busy host can miss several calls.
-	profilePatience = 20 * time.Second
+	// A move that has little time left waits for only a third of that.
+	profilePatience        = 20 * time.Second
+	profilePatienceDivisor = 3
 
 	// reprofileDelay is how long a VM that has become too hot to move is left to calm down.
 	reprofileDelay = 500 * time.Millisecond

@@ -48,3 +48,16 @@ func TestAMoveThatFitsOnlyByCompressionIsStarted(t *testing.T) {
 		}
 	}
 }
+
+// Bug 922.
+func TestAMoveDoesNotSpendItsWindowWaitingForAProfile(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	s.task.Profiled = false
+	s.turn(50 * time.Second) // of its minute
+	for range 6 {
+		s.turn(time.Second)
+	}
+	if s.task.Attempt == nil {
+		t.Errorf("the move has not begun: %v", s.task.Describe())
+	}
+}
