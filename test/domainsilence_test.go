@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
@@ -13,7 +14,7 @@ func TestNoDomainIsSilentForLongWhileItIsCopied(t *testing.T) {
 	defer bug.End()
 	report, _ := l.judged("--judge", "all")
 	for _, failure := range report.Failures {
-		if failure.Check == judge.Silence {
+		if failure.Check == judge.Silence && strings.Contains(failure.Text, "domain-") {
 			bug.Errorf("silence: %+v", failure)
 		} else {
 			t.Errorf("%+v", failure)
