@@ -24,4 +24,4 @@ A lower limit was considered, but the smallest Linux guest would still stop for 
 **Why we took it back.** That repair can hide a page that Ferry should have sent (bug 556), and it then applied to every domain of the gate. The flushes also slow the guest, and
 `TestMovesOfADomainLoseNoRequest` failed in the first run of the gate on a slow machine.
 
-**Test.** `TestNoDomainIsSilentForLongWhileItIsCopied` plays the scenario, and is expected to fail.
+**Test.** `TestNoDomainIsSilentForLongWhileItIsCopied` plays the scenario, and is expected to fail. Only a domain's silence counts as this bug.
