@@ -44,7 +44,7 @@ endpoints of release 0.1 ignore those and the datagrams.
 For the way back: `TestRoutesDoNotWaitForASlowWayBack`, `TestASessionOpensOverASlowWayBack`, `session.TestOnlyTheSessionsPeerCanBypassIt` and `session.TestAKnockSparesASessionThatHasMissedNothing`.
 For a very thin link: `TestMovesAreNoCloserThanAVeryLowPaceAllows`, `TestAtAVeryLowPaceAHandoverWaitsForTheLastRoute`, `TestTurnsWaitOnlyAWhileForAPaceThatIsNotKnown`,
 `TestAVeryLowPaceDoesNotOutlastItsReflectors`, `TestARouteDoesNotWaitForTheRestOfAProbe`, `TestASweepThatFitsInAShapersBurstLetsNoRouteWait` and `TestTheFirstRouteOnAVeryThinLinkDoesNotWaitBehindTheProbe`. To time them, play [very-thin-link](../scenarios/very-thin-link.yaml) and
-[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestARouteDoesNotWaitForAReflectorsThinLink` is expected to fail.
+[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestARouteDoesNotWaitForAReflectorsThinLink` and `TestARouteDoesNotWaitForBothHostsWaysToTheReflectors` are expected to fail.
 `TestASourceAdvertisesTheNewRouteOnlyOnceItsVMHasResumed` and `TestWhichRoutesTheLedgerBearsOut` cover the source's word.
 The tests on real sockets take off the time for which the machine stopped their process, if that was over 100 ms.
 

@@ -28,4 +28,4 @@ A keeper that dies in those milliseconds loses the frames that it holds.
 
 **Not this bug.** Another run fell 8 s behind and lost 11,410 requests. At about 3,000 requests and probes a second, that is more than the TAP's 16,384 frames, so we infer that its queue was full.
 
-**Tests.** `TestAFrameFromBeforeTheWatchIsHandedOverOnce` and a new row of `TestTheFramesReadSinceAQueueWasLastEmptyAreCounted` failed before the fix.
+**Tests.** `TestAFrameFromBeforeTheWatchIsHandedOverOnce` and a new row of `TestTheFramesReadSinceAQueueWasLastEmptyAreCounted` failed before the fix, and passed 20 runs under load.
