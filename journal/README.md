@@ -152,6 +152,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
+| [Leads on the promises of time](leads-on-promises-of-time.md) | Which late routes, slowdowns and lost requests came again when they were played again. |
 | [Runs on real hosts](runs-on-real-hosts.md) | A partial run on starved cores found bugs 790 and 791, and why a UEFI domain killed its emulated host. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [Domains in the lab](lab-domains.md) | The judge learns when a domain ran from QEMU's own trace. |
@@ -412,7 +413,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 280: a drain of an empty rack takes room that was promised](bug-280-an-empty-rack-takes-promised-room.md) | Fixed. |
 | [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Fixed. |
 | [Bug 330: a failed flush of a local disk can pass for a missed write](bug-330-a-failed-flush-passes-for-a-missed-write.md) | Fixed: the check ends before the VM runs again. |
-| [Bug 331: a domain is silent outside its pause](bug-331-a-silence-outside-the-pause.md) | Fixed. The lab's padding of small domains caused it. |
+| [Bug 331: a domain is silent outside its pause](bug-331-a-silence-outside-the-pause.md) | Open. The lab's padding of small domains causes it. |
 | [Bug 410: a guest resumes on a copy that another program has written](bug-410-a-waiting-copy-is-written.md) | Fixed. |
 | [Bug 411: a local disk's path is misread, and its directory loses its owner](bug-411-a-local-disks-path-and-directory.md) | Fixed. |
 | [Bug 412: a move blocks the labels that it waits for](bug-412-a-move-blocks-what-it-waits-for.md) | Fixed. |
@@ -590,6 +591,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
 | [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
 | [Bug 920: a domain that is behind loses two requests in each move](bug-920-frames-from-before-the-move.md) | Fixed. |
+| [Bug 921: an accepted move is given up at once, because compression is not counted](bug-921-too-late-without-compression.md) | Fixed. |
+| [Bug 922: a drain spends its whole window waiting for profiles](bug-922-profiles-of-a-crowded-host.md) | Fixed. |
+| [Bug 923: a drain makes a shallow buffer drop tenants' packets](bug-923-shallow-buffers.md) | Open. |
 | [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
 | [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |
