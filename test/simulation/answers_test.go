@@ -62,7 +62,7 @@ func (w *world) checkTasks(o *order, job *ferryv1.Job) {
 			w.count("outcomes that are not known")
 		case task.State == ferryv1.Committed && task.From != task.To && !w.movedTo[task.Vm+" "+task.To]:
 			w.fail(ruleOutcome, "%s says that %s has moved to %s, and it never has", o.Id, task.Vm, task.To)
-		case job.Outcome == ferryv1.Committed && o.At == nil && slices.Contains(o.toMove, task.Vm) && !w.store.vms[task.Vm].Stopped && strings.Contains(task.Reason, "is still held"):
+		case job.Outcome == ferryv1.Committed && o.At == nil && slices.Contains(o.toMove, task.Vm) && (w.written == nil || !w.store.vms[task.Vm].Stopped) && strings.Contains(task.Reason, "is still held"):
 			w.fail(ruleOutcome, "%s is committed, although it was cut short before %s came home", o.Id, task.Vm)
 		}
 	}

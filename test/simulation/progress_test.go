@@ -81,7 +81,7 @@ func (w *world) checkOutcome(o *order, job *ferryv1.Job) {
 	case o.Drain == "":
 	case job.Outcome == ferryv1.Drained && len(left) > 0 && w.allHeld(o.hosts, o.given.Add(time.Hour)) && w.creating == 0:
 		w.fail(ruleOutcome, "%s says drained, and %s still runs there", o.Id, left[0].Name)
-	case slices.ContainsFunc(job.Moves, func(t *ferryv1.Task) bool { return w.hasOldDiskAnywhere(t.Vm) }):
+	case len(left) == 0 && slices.ContainsFunc(job.Moves, func(t *ferryv1.Task) bool { return w.hasOldDiskAnywhere(t.Vm) }):
 	case job.Outcome == ferryv1.Partial && early && len(left) == 0 && !w.reshaped && w.lastMoved.Before(job.Ended.AsTime().Add(-w.likelyLeader().clockAhead)):
 		w.fail(ruleOutcome, "%s says partial before its deadline, and its hosts are empty", o.Id)
 	case job.Outcome != ferryv1.Drained && early && w.couldGoOn(o) && !o.Partial:
@@ -159,7 +159,7 @@ func (w *world) couldGoOn(o *order) bool {
 	if o.ReturnTo != "" {
 		return w.couldReturn(o)
 	}
-	vms := w.vmsOn(o.hosts)
+	vms := slices.DeleteFunc(w.vmsOn(o.hosts), func(vm fleet.VM) bool { return w.hasOldDiskAnywhere(vm.Name) })
 	free := w.freeMemory(o)
 	for name := range free {
 		if w.host(name).lie != honest || w.mayBeExcluded(o, name) {
@@ -172,7 +172,7 @@ func (w *world) couldGoOn(o *order) bool {
 		large = max(large, vm.Memory)
 	}
 	for _, vm := range vms {
-		if vm.Group != "" || w.hasOldDiskAnywhere(vm.Name) || !takeRoom(free, large) {
+		if vm.Group != "" || !takeRoom(free, large) {
 			return false
 		}
 	}
