@@ -647,7 +647,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
 | [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
 | [Bug 860: a local disk that is a pool's volume cannot move](bug-860-a-pools-volume.md) | Fixed. |
-| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Fixed. |
+| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Open. Its fix was undone. |
 | [Bug 862: a base that is named by `..` behind a link is looked for in the wrong place](bug-862-dots-behind-a-link.md) | Fixed. |
 | [Bug 863: a drain does not name a stopped transient domain whose local disk stays](bug-863-an-unnamed-transient-domain.md) | Fixed. |
 | [Bug 864: a drain leaves a stopped guest that has a local disk and a large MTU](bug-864-a-stopped-guest-with-a-large-mtu.md) | Fixed. |

@@ -1,14 +1,17 @@
 # Bug 861: a local disk that only the next boot has keeps a domain from moving
 
-Fixed. It was a lead of an independent review of local disks.
+Open. It was a lead of an independent review of local disks. A fix was made, lost data, and was undone.
 
-**How it showed.** After `virsh attach-disk --config`, a running domain was refused.
+**How it shows.** After `virsh attach-disk --config`, a running domain is refused.
 
-**Cause.** A live move copied only the files that QEMU had open.
+**Cause.** A live move copies only the files that QEMU has open.
 
-**Fix.** Such a disk and its local bases go along, under the same label. QEMU logs no write to it, so every round, the pause's too, checks that its inode, size and time of writing are unchanged.
-A change restarts the attempt. A disk that is optional, or that the domain has open by another name, is judged as before.
+**The first try** took such a disk along under the same label. QEMU logs no write to it, so every round checked its inode, size and time of writing. An independent review lost data with that in two ways:
 
-**Cost.** One more reading of the definition for each move of a domain, and a `stat` of each such disk in the pause.
+- The disk was detached after a preparation, and given to another domain. The drain still took it, and the return deleted it.
+- An idle program had the disk open. Its later writes went to the spare.
 
-**Test.** `TestALocalDiskOfTheNextBootMovesWithItsRunningDomain` failed without the fix.
+**The second try** listed these disks again under libvirt's job. Before the pause it locked each, and checked by a lease that nobody had it open. The review's cases then passed, once each.
+It was left out, because nobody had reviewed it, and the bug is only a refusal.
+
+**Test.** `TestALocalDiskOfTheNextBootMovesWithItsRunningDomain` is marked.

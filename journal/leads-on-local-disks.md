@@ -35,3 +35,7 @@ Setting it aside was considered. But the source cannot tell it from a template, 
 
 - QEMU 10's emulator aborted with virtio-mem.
 - KVM, SELinux, Btrfs, ZFS and NFS were not tried.
+
+## How often the later fixes were tested
+
+For bugs 860 to 871, 961, 964 and 981, each new unit test passed 20 times on a loaded machine, and each new lab test one to four times, on QEMU 7.2.

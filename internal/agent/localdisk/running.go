@@ -24,8 +24,7 @@ import (
 // of calls is Copy, Follow, any number of Flush, Leave, one more Flush in each pause, and End.
 type Outgoing struct {
 	*copier
-	set     Set
-	atFirst []os.FileInfo // of each file
+	set Set
 
 	mu         sync.Mutex // held for a pass
 	takeWrites Log
@@ -62,10 +61,6 @@ func (h *Host) Begin(ctx context.Context, set Set, order Order, firstEpoch uint6
 	files, err := h.openRunning(&set)
 	o := &Outgoing{copier: h.newCopier(h.ctx, set.VM, files, order), set: set, askedAt: time.Now()}
 	defer context.AfterFunc(ctx, func() { o.end(context.Cause(ctx)) })()
-	for _, f := range files {
-		status, errStat := f.Stat()
-		o.atFirst, err = append(o.atFirst, status), cmp.Or(err, errStat)
-	}
 	needed := false
 	if err == nil {
 		needed, err = o.offer(firstEpoch)
@@ -197,9 +192,7 @@ func (o *Outgoing) pagesOf(file int) (span memory.Span) {
 // Paths lists the files that the VM writes, in the order of a Log.
 func (o *Outgoing) Paths() (paths []string) {
 	for _, f := range o.set.writable() {
-		if !f.Closed {
-			paths = append(paths, f.Path)
-		}
+		paths = append(paths, f.Path)
 	}
 	return paths
 }
@@ -223,7 +216,7 @@ func (o *Outgoing) Flush(ctx context.Context, paced bool) error {
 func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 	const blockPages = disk.LogBlockSize / fleet.PageSize
 	written, err := o.takeWrites()
-	if err := cmp.Or(err, o.checkClosedFiles()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for file, blocks := range written {
@@ -238,18 +231,6 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 		}
 	}
 	return spans, nil
-}
-
-func (o *Outgoing) checkClosedFiles() error {
-	for i, f := range o.files {
-		if !f.Closed {
-			continue
-		}
-		if now, err := os.Stat(f.Path); err != nil || !isUnchanged(o.atFirst[i], now) {
-			return f.changed()
-		}
-	}
-	return nil
 }
 
 // Leave marks the source's copy as leaving, and hides its files. Call it before the VM is first

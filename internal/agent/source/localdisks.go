@@ -77,7 +77,7 @@ func (m *Outbound) copyLocalFiles() error {
 	}
 	set, err := m.host.LocalFiles(m.copying, m.vm)
 	for _, f := range set.Files {
-		if !f.ReadOnly && !f.Closed {
+		if !f.ReadOnly {
 			m.localDisks = append(m.localDisks, f.Path)
 		}
 	}

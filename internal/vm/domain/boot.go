@@ -242,6 +242,7 @@ func (c Config) install(daemon *libvirt.Conn, vm fleet.Spec, text string, p libv
 	// In this order, a definition that Describe finds is whole, and none can autostart unchecked.
 	for _, step := range []func() error{
 		func() error { return definition.Is(vm) },
+		func() error { return daemon.RefreshPools(text) },
 		func() error { return c.keepDeparted(daemon, vm) },
 		func() error { return daemon.Undefine(domain) },
 		func() error { return daemon.RestoreFirmware(text, p.Firmware) },

@@ -77,8 +77,11 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	platform := running.platform()
 	platform.CPU = offer.CPU
 	offer, disks, err := r.check(c, offer, platform)
+	if err == nil {
+		err = cmp.Or(c.RefreshPools(offer.Running), c.RefreshPools(offer.Persistent))
+	}
 	if err == nil && len(offer.Copied) > 0 {
-		err = cmp.Or(c.RefreshPools(offer.Running), c.RefreshPools(offer.Persistent), c.takeVariables(offer, running))
+		err = c.takeVariables(offer, running)
 	}
 	return offer, disks, err
 }
