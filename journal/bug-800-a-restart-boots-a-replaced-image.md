@@ -17,6 +17,7 @@ once the guest is off, before it copies or boots anything. If a path leads elsew
 
 **An old definition (bug 869).** After a snapshot, an operator defined the earlier XML again, and a reboot booted the base without the overlay's writes. The first check now refuses a next boot that has a disk's base in that disk's place.
 `TestARebootKeepsTheWritesOfABackupsOverlay` covers both.
+A `<transient/>` disk is exempt, since its overlay is meant to be dropped. An old definition that is made during the shutdown still boots the base, as an independent review showed. No marked test shows that.
 
 **Cost.** Two more calls to the agent for each reboot. A backing file that was replaced by an equal copy is refused too, and needs `ferry vm stop` and `ferry vm start`.
 

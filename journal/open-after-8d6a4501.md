@@ -9,6 +9,7 @@ Each linked entry says how its bug was seen, if it was. The causes are from read
 | Bug | Rank | What happens | Cause |
 | --- | --- | --- | --- |
 | [the rest of 512](bug-512-a-command-before-the-first-run.md) | 1 | A domain with a local disk loses its memory if its destination's libvirtd stops just after the commit, and its agent, keeper or QEMU dies then too. | Nothing proves that the guest never ran there. |
+| [the rest of 869](bug-800-a-restart-boots-a-replaced-image.md) | 1 | A reboot boots a base without its overlay, if an old definition is made during the shutdown. | Only the check before the shutdown looks for that. |
 | [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
 | [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
 | [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |

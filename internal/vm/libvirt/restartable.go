@@ -110,7 +110,7 @@ func (c *Conn) mayBootFrom(domain virt.Domain, path string) bool {
 func (c *Conn) checkKeepsOverlays(running *Definition, kept []string) error {
 	for _, drive := range running.xml.Devices.Disks {
 		top, _ := c.pathOf(drive.Source) // one that cannot be found is not kept
-		if drive.ReadOnly != nil || slices.Contains(kept, top) {
+		if drive.ReadOnly != nil || drive.Transient != nil || slices.Contains(kept, top) {
 			continue
 		}
 		for layer := drive.BackingStore; layer != nil; layer = layer.BackingStore {
