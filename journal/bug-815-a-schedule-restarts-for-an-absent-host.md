@@ -4,10 +4,10 @@
 
 **Cause.** The window's admission runs `planRestarts`, which lacks the wait of [bug 776](bug-776-a-restart-for-an-absent-host.md)'s fix.
 
-**Fix.** Admission still plans the restart, which shows that the drain can finish without the host. It then takes the restart back if a silent host could take the VM live, and the running drain's one rule decides how long to wait (`jobs/job/absent.go`).
-That covers schedules and plain drains, and also a VM that only the absent host is able to run. Keeping the restart and holding it was considered: the next leader would not have known why it was held.
+**Fix.** Admission still plans the restart, which shows that the drain can finish without the host. It then holds the restart if a silent host could take the VM live (`jobs/job/absent.go`).
+That covers schedules and plain drains, and also a VM that only the absent host is able to run. At first the restart was taken back instead, which caused [bug 891](bug-891-a-wait-loses-its-room.md).
 
-**Cost.** If the host stays away, the restart comes after half the window, or ten minutes. Its room is not booked meanwhile. A window with no time for the wait gets the restart at once.
+**Cost.** If the host stays away, the restart comes after half the window, or ten minutes. A window with no time for the wait gets the restart at once.
 
 **A wrong first try** lost the VM's profile, which a planned restart discards, and so sent the VM to the slow host.
 

@@ -40,6 +40,8 @@ None was reproduced, and none would lose a VM.
 - A QEMU guest's restart learns only after the shutdown that its destination's drive is full. It then tries other hosts.
 - The census of disks keeps the document of a removed host, which is what shows that the host may have a newer disk.
 
+The tests of bugs 880 to 890, 972 to 974, 978 and 979 each ran at least 20 times under load, but for the lab test of bug 889, which passed once.
+
 ## Older entries
 
 | Entry | State |
@@ -53,5 +55,6 @@ None was reproduced, and none would lose a VM.
 | The rest of 390: a possible drain of a nearly full fleet is refused. | Finding such a plan is bin packing, so no search that answers in seconds finds every one. A better search was not tried. |
 | K26: an accepted drain is too slow. | `delaysEarlierJob` covers the drain of an empty rack. A measured rate marks a job at risk and refuses none, since it may change. That was not changed. |
 | K25: a dry run passes a move that then fails. | A hook's verdict, free memory and the storage's speed can change after any check. Large definitions and the size of ROMs could be checked, which was not tried. |
-| The rests of 94 and 149, and K28 | Not tried. |
+| The rest of 94: `ferry trial` is refused. | Its story passed in three runs, of three trials each. No fix was tried. |
+| The rest of 149, and K28 | Not tried. |
 | K29: a refused create exited 1. | 150 more runs under load did not repeat it. It is not explained. |

@@ -39,9 +39,13 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	if len(fast) == 0 {
 		return p.tooHot(m, able)
 	}
+	m.slowHostHasRoom = slices.ContainsFunc(able, func(n *node) bool { return n.canBook(m) && !p.fastEnough(m, n) })
 	b := cannotSpread(m, len(fast))
 	if apart := filter(fast, func(n *node) bool { return n.keepsApart(m) }); len(apart) > 0 {
 		b = noRoom(m, apart, left)
+	}
+	if m.slowHostHasRoom {
+		b.Detail += "; only the hosts that are fast enough for a live move count"
 	}
 	if len(hosts) < len(open) {
 		b.Detail += fmt.Sprintf("; only the hosts that are labelled %s count", m.VM.Policy.Require)
@@ -50,6 +54,11 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 		b.Cure = excludeFewer + "; or " + b.Cure
 	}
 	return b
+}
+
+// SlowHostHasRoom reports whether the move lacks room only among the hosts that are fast enough for it.
+func (b Blocker) SlowHostHasRoom() bool {
+	return b.Transfer != nil && b.lacksRoom() && b.Transfer.slowHostHasRoom
 }
 
 func lacksLabels(m *Transfer, open []*node) Blocker {

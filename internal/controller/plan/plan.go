@@ -170,7 +170,9 @@ type Transfer struct {
 	Held bool
 
 	// MakesRoom means that the VM moves only to make room for others.
-	MakesRoom bool
+	MakesRoom       bool
+	slowHostHasRoom bool // when it last found none; see Blocker.SlowHostHasRoom
+
 	// Overrides are set by Unblock.
 	Overrides Overrides
 

@@ -2,10 +2,12 @@ package job
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -17,14 +19,27 @@ func callsForRestart(b plan.Blocker) bool { return b.Kind == plan.Policy || b.Ki
 
 // A liveOption is what an admission knew of a VM's live move, before it planned a restart for want of a silent host.
 type liveOption struct {
-	host         string
+	hosts        []string // the silent host that the plan would use, and then others that are as fast
 	profile      precopy.Profile
 	needs        []byte
 	incompatible map[string]string
+
+	since time.Time // when the wait began
+	stuck string    // the task's Stuck, for when the wait is over
 }
 
-// awaitAbsentHosts takes back the restarts that an admission has planned for want of a silent host, if there is
-// time to wait. Having planned them shows that the job can finish without the host. A job that moves nothing keeps them.
+func newLiveOption(task *Task, host string, hosts plan.Fleet) liveOption {
+	live := liveOption{hosts: []string{host}, profile: task.Profile(), needs: task.Needs, incompatible: task.Incompatible}
+	for name, h := range fleet.InOrder(hosts) {
+		if h.Silent && !h.Cordoned && !h.Down && h.Link >= hosts[host].Link && task.Barred[name] == "" && name != host && name != task.From {
+			live.hosts = append(live.hosts, name)
+		}
+	}
+	return live
+}
+
+// awaitAbsentHosts holds the restarts that an admission has planned for want of a silent host, if there is time to
+// wait. They keep their room. The job's record shows them as live moves, so that the next leader waits too.
 func (a *Admission) awaitAbsentHosts(now time.Time) {
 	j := a.draft
 	left := j.AnswerBy().Sub(latest(j.Opens, now))
@@ -33,14 +48,34 @@ func (a *Admission) awaitAbsentHosts(now time.Time) {
 		switch _, needs := task.graceWithin(left); {
 		case !found || task.Over() || left < stuckAfter+2*needs:
 		case j.Order.DryRun || j.Ahead:
-			task.Stuck += fmt.Sprintf("; it first waits for %s, which does not answer, and could take it live", live.host)
+			task.Stuck += fmt.Sprintf("; it first waits for %s, which does not answer, and could take it live", live.hosts[0])
 		default:
-			task.Cold, task.restartPlan = false, restartPlan{DiskCopy: task.DiskCopy}
-			task.To, task.Needs, task.Incompatible = "", live.needs, live.incompatible
-			task.SetProfile(live.profile)
-			task.SetState(TaskQueued, fmt.Sprintf("the VM waits for %s, and is restarted if that host stays away", live.host))
+			live.since, live.stuck = now, task.Stuck
+			task.awaited, task.Stuck = &live, ""
+			task.SetState(TaskQueued, fmt.Sprintf("the VM waits for %s, and is restarted if that host stays away", live.hosts[0]))
 		}
 	}
+}
+
+// reviewWaitForHosts turns a held restart into a live move once one of its hosts is back, or lets it begin in the end.
+func (s *State) reviewWaitForHosts(task *Task, t turn) {
+	isBack := func(host string) bool { return t.view.Fleet[host] != nil && t.view.Fleet[host].Open() }
+	mayComeBack := func(host string) bool { return t.view.Fleet.MayGoTo(&task.Transfer, host) }
+	switch live := task.awaited; {
+	case live == nil:
+		return
+	case slices.ContainsFunc(live.hosts, isBack):
+		task.Cold, task.restartPlan = false, restartPlan{DiskCopy: task.DiskCopy, stuckSince: live.since}
+		task.To, task.Needs, task.Incompatible = "", live.needs, live.incompatible
+		task.SetProfile(live.profile)
+		s.mustRebook = true
+		s.PlaceAgain()
+	case task.hasWaitedEnough(live.since, t.now) || !slices.ContainsFunc(live.hosts, mayComeBack):
+		task.awaited, task.Stuck = nil, live.stuck
+	default:
+		return
+	}
+	task.SetState(TaskQueued, "")
 }
 
 // staysStuck reports whether the VM has waited long enough for a host to which it can move live.
@@ -58,7 +93,7 @@ func (t *Task) hasWaitedEnough(since, now time.Time) bool {
 // headsForRestart reports whether the VM is being restarted, or is in one of the waits that end in a restart.
 func (t *Task) headsForRestart() bool {
 	waits := !t.stuckSince.IsZero() && t.Blocked() || t.Setbacks >= maxSetbacks
-	return !t.Over() && (t.Reason == ferryv1.BeingRestarted || waits && t.mayRestart())
+	return !t.Over() && (t.Reason == ferryv1.BeingRestarted || t.awaited != nil || waits && t.mayRestart())
 }
 
 // findStuckForAll places the moves as if every host answered, and no path had failed.

@@ -54,12 +54,16 @@ func TestADrainThatIsAdmittedWithoutItsOnlyLiveDestinationWaitsForIt(t *testing.
 		"a drain is ordered":          {false, false, time.Minute, 20 * time.Second, "start to r1h0"},
 		"it stays away":               {true, false, time.Minute, time.Hour, "restart"},
 		"there is no time to wait":    {true, false, 8 * time.Second, time.Hour, "restart"},
+		"it answers, and is full":     {false, false, time.Minute, 0, "restart"}, // bug 892
 		"no other can run it":         {true, true, time.Minute, 20 * time.Second, "start to r1h0"},
 		"nor does that one come back": {true, true, time.Minute, time.Hour, "restart"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart})
 			s.vm.Hypervisor, s.hosts["r1h0"].Silent, s.job.Order.Deadline = fleet.Standin, true, durationpb.New(story.deadline)
+			if story.away == 0 {
+				s.hosts["r1h0"].Silent, s.hosts["r1h0"].Used = false, fleet.GiB
+			}
 			s.State, s.job = newState(), New(s.job.Order, "ann", s.now)
 			s.task, s.job.isRedraft = s.job.Add(s.vm.Spec, "r0h0"), story.scheduled
 			s.Assign(s.job, map[string][]string{"r0": {"r0h0"}}, &View{})
@@ -83,6 +87,9 @@ func TestADrainThatIsAdmittedWithoutItsOnlyLiveDestinationWaitsForIt(t *testing.
 			s.Start(s.job, s.now)
 			did := ""
 			for ; did != "restart" && !strings.Contains(did, "start to") && s.now.Before(s.job.Due); did = s.turn(100 * time.Millisecond) {
+				if s.hosts["r1h0"].Silent && s.Room(s.view(), s.now)["r2h0"].Used == 0 {
+					t.Fatal("a later job could take the room of the restart") // bug 891
+				}
 				s.hosts["r1h0"].Silent = s.now.Sub(s.job.Started) < story.away
 				if did == "profile" {
 					s.SetProfile(s.task, hot)

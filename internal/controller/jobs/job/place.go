@@ -241,7 +241,7 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 		}
 	}
 	b, blocked := p.blockers[planned]
-	isStuck := b.Kind == plan.Policy || b.Kind == plan.Hypervisor && task.refusals() > 0 // and not only barred from paths that have failed
+	isStuck := b.Kind == plan.Policy || b.SlowHostHasRoom() || b.Kind == plan.Hypervisor && task.refusals() > 0 // and not only barred from paths that have failed
 	if task.stuckSince = cmp.Or(task.stuckSince, now); !isStuck || task.Parent.isHeldBack() {
 		task.stuckSince = time.Time{}
 	}

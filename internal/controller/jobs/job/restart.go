@@ -54,6 +54,8 @@ type restartPlan struct {
 	Stuck    string        // why the VM cannot move live
 	DiskCopy time.Duration // that its local disks need
 
+	awaited *liveOption // holds the restart, unless it is nil
+
 	wasRestarting bool // by this leader or the last
 	wasRebooted   bool // this leader has had it shut down
 	forLimits     bool // this leader has planned it because no move would keep the VM's limits
@@ -102,13 +104,13 @@ func (t *Task) planRestart(why string) {
 // returns those VMs' tasks. Call it only when a new profile could not remove the trial's blockers.
 func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 	for _, b := range t.Blockers {
-		if b.Transfer == nil || !callsForRestart(b) {
+		if b.Transfer == nil || !callsForRestart(b) && !b.SlowHostHasRoom() {
 			continue
 		}
 		if task := a.draft.ByVM[b.Transfer.VM.Name]; task != nil && task.mayRestart() && canShutDown(t.view.VMs[task.VM.Name]) {
-			task.forLimits = b.Kind == plan.Policy && task.Pinned == "" && !t.view.VMs[task.VM.Name].MissedWrite
+			task.forLimits = b.Kind != plan.Hypervisor && task.Pinned == "" && !t.view.VMs[task.VM.Name].MissedWrite
 			if host := t.ifAllAnswered[task.VM.Name]; host != "" && t.view.Fleet[host].Silent {
-				a.liveOptions[task] = liveOption{host, task.Profile(), task.Needs, task.Incompatible}
+				a.liveOptions[task] = newLiveOption(task, host, t.view.Fleet)
 			}
 			task.planRestart(cmp.Or(task.Pinned, b.Reason))
 			stuck = append(stuck, task)
@@ -148,6 +150,7 @@ func (t *Trial) restartsOutsideWindow() (blockers []plan.Blocker) {
 // restartIfStuck plans a restart for a task if its VM has turned out unable to move live, and may
 // be restarted.
 func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
+	s.reviewWaitForHosts(task, t)
 	var why string
 	switch {
 	case !task.mayRestart():
@@ -194,8 +197,11 @@ func (s *State) switchToRestart(task *Task, why string) {
 }
 
 // restartIsInTheWay keeps two VMs of a spread group from being silent at once, if either is restarted.
-// It also keeps two restarts from each copying disks at their job's whole cap.
+// It also keeps two restarts from each copying disks at their job's whole cap, and holds one that awaits a host.
 func (s *State) restartIsInTheWay(task *Task) bool {
+	if task.awaited != nil {
+		return true
+	}
 	if j := task.Parent; j.Limit > 0 && task.copiesDisksCold() {
 		for name := range s.view.Restarting { // any order
 			if other := j.ByVM[name]; other != nil && other.copiesDisksCold() {
