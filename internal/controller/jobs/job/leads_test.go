@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -115,5 +117,20 @@ func TestACappedDrainCopiesTheDisksOfOneRestartAtATime(t *testing.T) {
 	}
 	if s.job.Limit = 0; s.restartIsInTheWay(s.task) {
 		t.Error("a restart waits for another, although there is no cap")
+	}
+}
+
+// Bug 893.
+func TestOnlyAMoveThatDoesNotConvergeGetsItsVMsPolicyOverridden(t *testing.T) {
+	for reason, overrides := range map[string]bool{"the store has begun again": false, "3 pauses in a row were called off": true} {
+		s := newStory(&ferryv1.Order{Drain: "r0", Policy: &ferryv1.Policy{MaxSilence: durationpb.New(time.Second)}})
+		for s.task.Failures < 2 && !s.task.Over() {
+			if strings.Contains(s.turn(100*time.Millisecond), "start to") {
+				s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1, Reason: reason})
+			}
+		}
+		if s.task.Overrides.Silence != overrides {
+			t.Errorf("after %q twice, the VM has the overrides %+v", reason, s.task.Overrides)
+		}
 	}
 }

@@ -400,7 +400,8 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		// the move cannot share its path.
 		t.Profiled = false
 		t.NeedsWholePath = true
-		t.OverrideLimits(!t.MakesRoom, !t.MakesRoom)
+		wouldHelp := !t.MakesRoom && t.faultySince.IsZero()
+		t.OverrideLimits(wouldHelp, wouldHelp)
 		s.out.add(ForgetProfile{t.VM.Name})
 	}
 	t.NotBefore = now.Add(delay)
