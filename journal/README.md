@@ -631,6 +631,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 978: a start that a new leader finishes is blocked by its own room](bug-978-a-start-takes-its-own-room.md) | Fixed. |
 | [Bug 979: a revived rollout says that every host has rebooted](bug-979-a-revived-rollout-vouches.md) | Fixed. |
 | [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
+| [Bug 891: a later drain takes the room of a restart that is waiting](bug-891-a-wait-loses-its-room.md) | Fixed. |
+| [Bug 892: a drain that may restart its VM is refused beside an empty host](bug-892-no-room-beside-an-empty-host.md) | Fixed. |
+| [Bug 893: a passing fault gets a VM's policy overridden](bug-893-an-override-for-a-passing-fault.md) | Fixed. |
 | [Bug 972: a repeated evacuation leaves off a VM that ran on the dead host](bug-972-an-evacuation-forgets-a-vm.md) | Fixed. |
 | [Bug 973: a VM's own reservation blocks its evacuation](bug-973-a-restart-blocks-an-evacuation.md) | Fixed. |
 | [Bug 974: a drain of several places ignores a maintenance's exclusions](bug-974-exclusions-of-several-places.md) | Fixed. |
