@@ -626,7 +626,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 886: a plain drain counts on copies that break a spread](bug-886-copies-that-break-a-spread.md) | Fixed. |
 | [Bug 887: a passing fault of its source gets a VM restarted](bug-887-a-restart-for-a-passing-fault.md) | Fixed. |
 | [Bug 888: admission ignores the limit of a memory cgroup](bug-888-a-cgroups-limit.md) | Fixed. |
-| [Bug 889: a restart's copy ignores its cap, and tries only one host](bug-889-a-restarts-copy.md) | Fixed. |
+| [Bug 889: a restart's copy ignores its cap, and tries only one host](bug-889-a-restarts-copy.md) | The cap is open. |
 | [Bug 890: last week's id passes for a new preparation or return](bug-890-last-weeks-id.md) | Fixed. |
 | [Bug 978: a start that a new leader finishes is blocked by its own room](bug-978-a-start-takes-its-own-room.md) | Fixed. |
 | [Bug 979: a revived rollout says that every host has rebooted](bug-979-a-revived-rollout-vouches.md) | Fixed. |

@@ -13,3 +13,5 @@ That covers schedules and plain drains, and also a VM that only the absent host 
 
 **Test.** `TestADrainThatIsAdmittedWithoutItsOnlyLiveDestinationWaitsForIt`, which failed without the fix.
 The review's script passes.
+
+**A later review** showed that the wait left time for only one restart of a spread group. It now counts them all (`TestAWaitForAHostLeavesASpreadGroupTheTimeForAllItsRestarts`).

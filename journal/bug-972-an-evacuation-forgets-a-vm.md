@@ -13,3 +13,5 @@
 **A first try** carried the debt only after a reassignment's write. Its test failed once in 20 runs, because the return had ended in between.
 
 **Test.** `TestAnEvacuationOwesABootUntilTheVMHasRun`, which failed without the fix. The review's script passes.
+
+A second try wrote the debt first, but guessed the next sequence wrongly, as a review found by reading. It now takes that from `handover.Reboot`.

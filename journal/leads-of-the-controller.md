@@ -13,7 +13,7 @@ Independent reviews of maintenance, of the record of clients and of the design l
 | A plain drain takes over copies of `--ignore-spread`. | [886](bug-886-copies-that-break-a-spread.md) |
 | Three aborts for other reasons restart a VM. | [887](bug-887-a-restart-for-a-passing-fault.md) |
 | Admission ignores memory cgroups. | [888](bug-888-a-cgroups-limit.md) |
-| A restart's copy ignores `--bandwidth`, and a third host. | [889](bug-889-a-restarts-copy.md) |
+| A restart's copy ignores `--bandwidth`, and a third host. | [889](bug-889-a-restarts-copy.md), whose cap is still open |
 | Last week's `--id` exits 0. | [890](bug-890-last-weeks-id.md) |
 
 ## Ruled out, by reading

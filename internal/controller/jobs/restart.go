@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,8 +107,7 @@ func (r *Runner) askSource(ctx context.Context, t *job.Task) {
 	}
 	if disks, err := agent.ShowDisks(ctx, connect.NewRequest(&agentv1.ShowDisksRequest{Vm: name, Id: t.VM.DisksID(), Inspect: true})); err == nil && !disks.Msg.UsedByOthers {
 		host, _ := r.fleet.Host(t.From)
-		rate := diskCopyShare * max(host.Link, fleet.Mbit)
-		t.DiskCopy = min(rate, cmp.Or(t.Parent.Limit, rate)).Time(fleet.Bytes(disks.Msg.LocalBytes))
+		t.DiskCopy = (diskCopyShare * max(host.Link, fleet.Mbit)).Time(fleet.Bytes(disks.Msg.LocalBytes))
 	}
 	if t.VM.Hypervisor != fleet.Libvirt {
 		if needs, err := agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Vms: []string{name}})); err == nil {

@@ -35,11 +35,10 @@ type Goal struct {
 	Evacuates bool `json:"evacuates,omitzero"`  // a host that is still fenced counts as powered off
 
 	// These are for a drain's restart of a VM that cannot move live.
-	Reserved string     `json:"reserved,omitzero"` // the host that keeps room for the VM until the goal ends
-	Cap      fleet.Rate `json:"cap,omitzero"`      // on the copy of its local disks
-	Job      string     `json:"job,omitzero"`
-	From     string     `json:"from,omitzero"`  // the host that is being drained
-	Avoid    string     `json:"avoid,omitzero"` // if At fails, any host will do but these, which have spaces between them
+	Reserved string `json:"reserved,omitzero"` // the host that keeps room for the VM until the goal ends
+	Job      string `json:"job,omitzero"`
+	From     string `json:"from,omitzero"`  // the host that is being drained
+	Avoid    string `json:"avoid,omitzero"` // if At fails, any host will do but these, which have spaces between them
 
 	// Growth is stored before an enlarged domain is shut down.
 	Growth Growth `json:"growth,omitzero"`

@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -154,8 +155,7 @@ func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
 			return err
 		}
 	}
-	next := vm
-	next.Sequence++
+	next := handover.Reboot(handover.Record{VM: vm, Exists: true})
 	if err := d.keepOwingBoot(ctx, vm, next); err != nil { // first, since a job ends as soon as it sees the new record
 		return err
 	}

@@ -1,7 +1,6 @@
 package power
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,7 +25,7 @@ import (
 // Restart reserves room for a VM that a drain must restart on another host, and returns the
 // function that carries out the restart. It is a jobs.Restarter.
 func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err error)) {
-	p := newPursuit(lifecycle.Goal{VM: r.VM.Name, Ends: true, Running: true, Grace: r.Grace, At: r.To, Reserved: r.To, Avoid: strings.Join(r.Avoid, " "), Job: r.Job, From: r.VM.Host, Cap: r.Cap})
+	p := newPursuit(lifecycle.Goal{VM: r.VM.Name, Ends: true, Running: true, Grace: r.Grace, At: r.To, Reserved: r.To, Avoid: strings.Join(r.Avoid, " "), Job: r.Job, From: r.VM.Host})
 	p.why, p.pressBy, p.needs = r.Why, time.Now().Add(r.Within), r.Task.Needs
 	d.Fleet.ReserveForRestart(r.VM.Name, r.To)
 	return func(ended func(bool, error)) {
@@ -123,10 +122,7 @@ func (d *Driver) carryDisksTo(ctx context.Context, p *pursuit, host string) erro
 	defer p.allowForGrace()
 	p.goal.Reserved = host
 	d.Fleet.ReserveForRestart(p.vm.Name, host)
-	withinCap := func(want fleet.Rate) (fleet.Rate, error) {
-		return min(cmp.Or(want, p.goal.Cap), cmp.Or(p.goal.Cap, want)), nil
-	}
-	if err := d.Disks.Reassign(ctx, p.vm.VM, host, jobs.Terms{Copying: func(fleet.Bytes) {}, Book: withinCap}); err != nil {
+	if err := d.Disks.Reassign(ctx, p.vm.VM, host, jobs.Terms{Copying: func(fleet.Bytes) {}}); err != nil {
 		return err
 	}
 	return d.observe(ctx, p)

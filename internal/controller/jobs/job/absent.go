@@ -45,8 +45,8 @@ func (a *Admission) awaitAbsentHosts(now time.Time) {
 	left := j.AnswerBy().Sub(latest(j.Opens, now))
 	for _, task := range j.Tasks {
 		live, found := a.liveOptions[task]
-		switch _, needs := task.graceWithin(left); {
-		case !found || task.Over() || left < stuckAfter+2*needs:
+		switch {
+		case !found || task.Over() || left < stuckAfter+2*task.timeForRestarts():
 		case j.Order.DryRun || j.Ahead:
 			task.Stuck += fmt.Sprintf("; it first waits for %s, which does not answer, and could take it live", live.hosts[0])
 		default:
@@ -86,8 +86,26 @@ func (t *Task) staysStuck(now time.Time) bool {
 // hasWaitedEnough is for a VM that some trouble, which may pass, has kept from moving live since then.
 func (t *Task) hasWaitedEnough(since, now time.Time) bool {
 	waited, left := now.Sub(since), t.Parent.AnswerBy().Sub(now)
-	_, needs := t.graceWithin(left)
-	return waited > longestWaitToMoveLive || left < max(waited, 2*needs)
+	return waited > longestWaitToMoveLive || left < max(waited, 2*t.timeForRestarts())
+}
+
+// timeForRestarts is what a wait must leave for the VM's restart, and for those of its spread group, which take turns.
+func (t *Task) timeForRestarts() time.Duration {
+	_, needs := t.graceWithin(0)
+	if !t.VM.MustSpread() {
+		return needs
+	}
+	for _, other := range t.Parent.Tasks {
+		if other == t || other.VM.Group != t.VM.Group || other.Over() {
+			continue
+		}
+		_, turn := other.graceWithin(0)
+		if other.VM.Hypervisor.Abilities().Machine {
+			turn += ferryv1.DefaultGrace - minGrace + fleet.LongestBoot
+		}
+		needs += turn
+	}
+	return needs
 }
 
 // headsForRestart reports whether the VM is being restarted, or is in one of the waits that end in a restart.

@@ -104,19 +104,18 @@ func TestAPassingFaultOfItsSourceGetsNoVMRestarted(t *testing.T) {
 	}
 }
 
-// Bug 889.
-func TestACappedDrainCopiesTheDisksOfOneRestartAtATime(t *testing.T) {
-	s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart, Bandwidth: float64(fleet.Gbit)})
-	other := s.job.Add(fleet.Spec{Name: "b"}, "r0h0")
-	for _, task := range s.job.Tasks {
-		task.Cold, task.DiskCopy = true, time.Second
+// Bug 815. Each VM of the group may need a minute to shut down, and another to boot.
+func TestAWaitForAHostLeavesASpreadGroupTheTimeForAllItsRestarts(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart})
+	s.job.Due = s.now.Add(200 * time.Second)
+	s.task.VM.Hypervisor, s.task.VM.Group, s.task.VM.Policy.Spread = fleet.QEMU, "db", true
+	if s.task.hasWaitedEnough(s.now, s.now) {
+		t.Error("a VM that is alone in its group does not wait")
 	}
-	s.State.view.Restarting[other.VM.Name] = ""
-	if !s.restartIsInTheWay(s.task) {
-		t.Error("two copies would each take the whole cap")
-	}
-	if s.job.Limit = 0; s.restartIsInTheWay(s.task) {
-		t.Error("a restart waits for another, although there is no cap")
+	partner := s.task.VM
+	partner.Name = "b"
+	if s.job.Add(partner, "r0h0"); !s.task.hasWaitedEnough(s.now, s.now) {
+		t.Error("the wait takes the time of the second restart")
 	}
 }
 

@@ -43,8 +43,7 @@ type Restart struct {
 	Grace    time.Duration
 	Within   time.Duration // the shutdown must begin so soon, or not at all
 	Job, Why string
-	ByPolicy bool       // the VM's policy allows it, and not the order
-	Cap      fleet.Rate // on the copy of local disks; zero for none
+	ByPolicy bool // the VM's policy allows it, and not the order
 }
 
 func (Restart) action() {}
@@ -197,17 +196,10 @@ func (s *State) switchToRestart(task *Task, why string) {
 }
 
 // restartIsInTheWay keeps two VMs of a spread group from being silent at once, if either is restarted.
-// It also keeps two restarts from each copying disks at their job's whole cap, and holds one that awaits a host.
+// It also holds a restart that awaits a host.
 func (s *State) restartIsInTheWay(task *Task) bool {
 	if task.awaited != nil {
 		return true
-	}
-	if j := task.Parent; j.Limit > 0 && task.copiesDisksCold() {
-		for name := range s.view.Restarting { // any order
-			if other := j.ByVM[name]; other != nil && other.copiesDisksCold() {
-				return true
-			}
-		}
 	}
 	if !task.VM.MustSpread() || task.Parent.Ahead {
 		return false
@@ -230,8 +222,6 @@ func (s *State) restartIsInTheWay(task *Task) bool {
 	return false
 }
 
-func (t *Task) copiesDisksCold() bool { return t.Cold && (t.DiskCopy > 0 || t.Disks.Size > 0) }
-
 func (s *State) beginRestart(task *Task, t turn) {
 	j, vm := task.Parent, t.view.VMs[task.VM.Name]
 	left := j.AnswerBy().Sub(t.now)
@@ -243,7 +233,7 @@ func (s *State) beginRestart(task *Task, t turn) {
 	default:
 		t.view.Restarting[vm.Name] = vm.Group
 		s.followRestart(task, vm, t)
-		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - task.DiskCopy, j.ID(), task.Stuck, j.Order.GetIfStuck() == "", j.Limit})
+		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - task.DiskCopy, j.ID(), task.Stuck, j.Order.GetIfStuck() == ""})
 		s.out.add(SaveJob{j})
 	}
 	task.Held = true
