@@ -9,7 +9,7 @@ import (
 
 // Bug 889.
 func TestARestartsCopyOutlastsItsDestination(t *testing.T) {
-	l := newLab(t, strings.Replace(fleetWithLocalDisk("qemu"), "racks: 2", "racks: 3", 1)).up()
+	l := newLab(t, strings.NewReplacer("racks: 2", "racks: 3", "200Mbit", "25Mbit").Replace(fleetWithLocalDisk("qemu"))).up()
 	l.expect(0, "vm policy db --max-silence 1ms --if-stuck restart")
 
 	l.ferry("cordon", "r2")

@@ -155,7 +155,7 @@ func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
 			return err
 		}
 	}
-	next := handover.Reboot(handover.Record{VM: vm, Exists: true})
+	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: d.Fleet.Incarnation()})
 	if err := d.keepOwingBoot(ctx, vm, next); err != nil { // first, since a job ends as soon as it sees the new record
 		return err
 	}
