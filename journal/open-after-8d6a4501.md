@@ -44,9 +44,17 @@ These came while the gate shared its cores with other labs. Their causes are not
 
 - In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, [probably at its full queue](bug-920-frames-from-before-the-move.md).
 - In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
+- The store's `TestNoWriteIsLostWhenEveryDiskFills` once did not settle, and in `TestAViewerJoinsReadsAndIsRefusedChanges` no host once stored a revocation in time.
+- The audit's `scale-lag`, `rounds-upgrade` and `rounds-guests` had unexcused silences of 0.7 to 1.3 s, and one route took 1.6 s.
 
 ## Leads
 
+- Nothing keeps an operator from [revoking a majority of the store's members](bug-968-revoking-the-last-controller.md).
+- The alert on dropped frames no longer counts `not_here`, so by reading a wrong route's drops do not page.
+- A domain whose source copy dies while its destination is dead is listed as `moving` until `ferry host down`, which no answer names.
+- A restart of libvirtd once counted as an edit of a transient domain that has no USB controller, so its evacuation was refused.
+- A host whose MTU falls under its running VMs stays `ready`.
+- In the simulation, a drain was once accepted without `--now` just after the clocks had leapt towards a schedule, and a rack was once called safe as a host with a VM changed into it. Neither was traced.
 - A running domain [once died](bug-870-a-discarded-copy-gets-its-name.md) after its source's libvirtd was killed in a prepared drain.
 - [The controller's](leads-of-the-controller.md#true-by-reading-and-not-changed) include some older entries that nobody has tried to fix.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
