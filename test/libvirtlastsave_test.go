@@ -24,3 +24,17 @@ func TestAStopKeepsTheSnapshotOfATransientDomain(t *testing.T) {
 	l.expect(0, "vm start db")
 	here.sh("virsh domblklist db | grep db.top")
 }
+
+// Bug 985.
+func TestATransientDomainStartsAgainOnceItsCDIsBack(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	cd := l.image("cd.iso", 'B')
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + `<disk type='file' device='cdrom'><source file='` + cd + `'/><target dev='hdc'/><readonly/></disk>`)
+	here.sh("virsh undefine db")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Transient && p.Log.Mark != "" })
+
+	here.sh("mv %s %[1]s.away", cd)
+	l.expect(0, "vm stop db --force")
+	here.sh("mv %s.away %[1]s", cd)
+	l.expect(0, "vm start db")
+}

@@ -115,7 +115,11 @@ func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
 			p.LocalFiles = append(p.LocalFiles, file.Path)
 		}
 		file.Locked = false // by then its QEMU will have ended
-		p.Files, err = append(p.Files, file), cmp.Or(err, errFile, errShared)
+		// A read-only image that is away is left out. The error then keeps the domain on this host.
+		if err = cmp.Or(err, errFile, errShared); file.Path != "" || !image.ReadOnly {
+			file.Path = image.Path
+			p.Files = append(p.Files, file)
+		}
 	}
 	if len(p.LocalFiles) == 0 {
 		return err
