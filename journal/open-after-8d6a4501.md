@@ -45,7 +45,8 @@ These came while the gate shared its cores with other labs. Their causes are not
 - In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, [probably at its full queue](bug-920-frames-from-before-the-move.md).
 - In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
 - The store's `TestNoWriteIsLostWhenEveryDiskFills` once did not settle, and in `TestAViewerJoinsReadsAndIsRefusedChanges` no host once stored a revocation in time.
-- The audit's `scale-lag`, `rounds-upgrade` and `rounds-guests` had unexcused silences of 0.7 to 1.3 s, and one route took 1.6 s.
+- Of 56 stories of the audit at 03e355b1, five failed besides bug 56's: `scale-lag`, `rounds-upgrade`, `rounds-guests`, `rollout-minor` and `rollout-losses`. They had unexcused silences of about a second, a route of 1.6 s,
+  and moves that ended seconds past their deadlines. `scale-lag` and `rollout-losses` then passed once each with less load, and later code.
 
 ## Leads
 

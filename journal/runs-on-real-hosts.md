@@ -42,3 +42,11 @@ writes CR8 while a virtual interrupt waits. We take it that the firmware restore
 
 The domain now has its APIC in QEMU, so that KVM intercepts those writes. On a host with two busy loops, the plain domain killed the host at its first boot. With the option it booted twice
 of twice there, and twice of twice in the test, whose three domains boot together again. The other three VMs keep the kernel's APIC. **The test has yet to pass:** it needs a run on idle cores.
+
+## Later runs, on four cores that the gate shared
+
+| Test | Ferry at | Outcome |
+| --- | --- | --- |
+| `TestDomainsAreDrainedAndBroughtHomeTenTimes` | 03e355b1 | **failed** in its first drain, with bug 791's aborts |
+| the same | 35027cfa, with the fix of 791 | stopped for lack of time, after 2 drains and 2 returns had each moved all four VMs. Its last checks did not run. |
+| `TestADomainRunsOnceWhateverIsKilledInItsMove` | 03e355b1 | stopped for lack of time, after about 30 faults and no failure |
