@@ -208,6 +208,18 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 
 | Entry | State |
 | --- | --- |
+| [Open finds of the reviews of 8d6a4501, and of its fixes](open-after-8d6a4501.md) | Open. |
+| [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
+| [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
+| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
+| [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
+| [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
+| [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
+| [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
+| [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
+| [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
+| [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
+| [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
 | [Bug 1: one empty or old store disk of three loses confirmed writes](bug-01-one-lost-disk.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |
@@ -405,7 +417,6 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Fixed: after the store begins again, a local disk waits until every host has shown its labels or is given up by name. |
 | [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
 | [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Fixed. |
-| [Bug 651: a firewall hides a live host](bug-651-a-firewall-hides-a-live-host.md) | Fixed. |
 | [Bug 276: a host that flaps briefly is never on probation](bug-276-short-flaps.md) | Fixed. |
 | [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Fixed: a silent host that is known to be empty is passed over. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |
@@ -414,25 +425,6 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Fixed. |
 | [Bug 330: a failed flush of a local disk can pass for a missed write](bug-330-a-failed-flush-passes-for-a-missed-write.md) | Fixed: the check ends before the VM runs again. |
 | [Bug 331: a domain is silent outside its pause](bug-331-a-silence-outside-the-pause.md) | Open. The lab's padding of small domains causes it. |
-| [Bug 410: a guest resumes on a copy that another program has written](bug-410-a-waiting-copy-is-written.md) | Fixed. |
-| [Bug 411: a local disk's path is misread, and its directory loses its owner](bug-411-a-local-disks-path-and-directory.md) | Fixed. |
-| [Bug 412: a move blocks the labels that it waits for](bug-412-a-move-blocks-what-it-waits-for.md) | Fixed. |
-| [Bug 489: a VM cannot move on, and is not told why](bug-489-a-disk-whose-source-is-lost.md) | Fixed. |
-| [Bug 640: `--fenced` is believed while the host's kernel answers](bug-640-a-false-fence.md) | Fixed. |
-| [Bug 514: a domain boots from an earlier owner's definition](bug-514-an-earlier-owners-definition.md) | Fixed. |
-| [Bug 515: a wipe loses domains, and a restore sends them back](bug-515-nobody-keeps-a-domains-record.md) | Fixed. |
-| [Bug 516: a boot that is refused leaves its guest running](bug-516-a-failed-boot-runs-on.md) | Fixed. |
-| [Bug 641: an evacuated domain lacks a confirmed edit](bug-641-an-unsaved-edit.md) | Open, in part. |
-| [Bug 541: an evacuation misses VMs, boots stopped ones, or fails for a prepared host](bug-541-the-wrong-vms-are-evacuated.md) | Fixed. |
-| [Bug 553: a boot on another host breaks the move hook's contract](bug-553-a-boot-skips-the-move-hook.md) | Fixed. |
-| [Bug 554: the example hook detaches a volume that another domain uses](bug-554-a-shared-volume-is-detached.md) | Fixed. |
-| [Bug 660: a transient domain boots with an older TPM](bug-660-an-older-tpm.md) | Fixed. |
-| [Bug 661: a transient domain boots with older UEFI variables](bug-661-older-variables.md) | Fixed. |
-| [Bug 662: a domain that dies as its local disk arrives loses its UEFI variables](bug-662-the-templates-variables.md) | Fixed. |
-| [Bug 663: an arrival overwrites a renamed domain's UEFI variables](bug-663-a-renamed-domains-variables.md) | Fixed. |
-| [Bug 664: a definition that is left behind can be started](bug-664-a-definition-left-behind.md) | Fixed. |
-| [Bug 667: a domain is shut down for a restart that its disk cannot follow](bug-667-a-restart-in-vain.md) | Fixed. |
-| [Bug 494: the judge expects a VM that has made room to go back](bug-494-the-judge-expects-a-first-home.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 | [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |
 | [Bug 361: a copy of a template passes for a shared disk, and can boot when stale](bug-361-a-copied-image-passes-for-shared.md) | Fixed. |
@@ -448,36 +440,56 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 395: rebooted hosts wait behind repairs](bug-395-empty-tables-behind-repairs.md) | Fixed. |
 | [Bug 396: two lookups that are both wrong](bug-396-two-lookups-that-are-both-wrong.md) | Narrowed. |
 | [Bug 397: a drain prefers a host that refuses](bug-397-a-refusing-host-is-preferred.md) | Fixed. |
-| [Bug 508: a power cut after a live move loses the TPM and the UEFI variables](bug-508-firmware-state-is-not-flushed.md) | Fixed. |
-| [Bug 511: `virsh blockpull` early in a move kills the guest](bug-511-a-block-job-between-two-jobs.md) | Fixed. |
-| [Bug 512: a command on the destination leaves the guest running nowhere](bug-512-a-command-before-the-first-run.md) | Fixed. |
-| [Bug 513: a confirmed `virsh define` is lost in a move](bug-513-a-definition-lost-in-a-move.md) | Fixed. |
-| [Bug 501: a disk with an I/O thread loses flushed writes](bug-501-a-cleared-bitmap.md) | Fixed. |
-| [Bug 502: Ferry's bitmap aborts a domain's QEMU](bug-502-a-bitmap-that-aborts-qemu.md) | Fixed. |
-| [Bug 509: an old label overrules an adoption](bug-509-an-old-label.md) | Fixed. |
-| [Bug 510: Ferry deletes a running guest's only disk](bug-510-a-linked-spare.md) | Fixed. |
-| [Bug 547: storage that has stalled before any pause silences a guest](bug-547-a-stall-before-the-pause.md) | Fixed for the destination's drive, and in part for a domain's shared disks. |
-| [Bug 548: one failure to use a label is final](bug-548-a-label-is-tried-once.md) | Fixed. |
-| [Bug 550: a move is aborted if its guest leaves a local disk alone](bug-550-an-idle-disk.md) | Fixed. |
-| [Bug 610: a guest boots or arrives on a soft mount](bug-610-a-soft-mount.md) | Fixed. |
-| [Bug 666: the cure for a domain in doubt loses its TPM, or hides its disk](bug-666-the-cure-for-a-domain-in-doubt.md) | Fixed. |
-| [Bug 710: two live disks of one epoch](bug-710-two-hosts-are-given-up.md) | Fixed. |
-| [Bug 711: a domain with a large qcow2 image never moves](bug-711-a-large-qcow2-image.md) | Fixed. |
-| [Bug 517: a keeper's death ends a guest whose storage never failed](bug-517-returned-reads.md) | Fixed. |
-| [Bug 518: a command that has ended acts again](bug-518-a-late-request.md) | Fixed. |
-| [Bug 519: a repeated deletion takes a group](bug-519-a-name-that-is-a-vm-and-a-group.md) | Fixed. |
 | [Bug 400: a guest stays paused because QEMU refused one resume](bug-400-one-try-at-the-monitor.md) | Fixed. |
 | [Bug 401: a domain's retry does not find its spare](bug-401-a-spare-lost-in-clearing-up.md) | Fixed. |
 | [Bug 402: a move waits until its deadline for a profile](bug-402-a-move-waits-for-its-profile.md) | Fixed. |
-| [Bug 423: a host's probation runs out while it flaps in a maintenance](bug-423-flaps-in-a-maintenance.md) | Fixed. |
-| [Bug 481: `vm stop` and `vm reboot` refuse a domain](bug-481-no-stop-for-a-domain.md) | Fixed. |
-| [Bug 491: a suspended domain passes the dry run](bug-491-a-suspended-domain-passes-the-dry-run.md) | Fixed. |
+| [Bug 410: a guest resumes on a copy that another program has written](bug-410-a-waiting-copy-is-written.md) | Fixed. |
+| [Bug 411: a local disk's path is misread, and its directory loses its owner](bug-411-a-local-disks-path-and-directory.md) | Fixed. |
+| [Bug 412: a move blocks the labels that it waits for](bug-412-a-move-blocks-what-it-waits-for.md) | Fixed. |
 | [Bug 422: after a restore, a rollout repeats or skips a command](bug-422-a-rollout-guesses-after-a-restore.md) | Fixed. |
+| [Bug 423: a host's probation runs out while it flaps in a maintenance](bug-423-flaps-in-a-maintenance.md) | Fixed. |
+| [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
+| [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
+| [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |
+| [Bug 460: a recovered VM stays deaf behind its dead destination's route](bug-460-a-recovery-below-a-dead-route.md) | Fixed. |
 | [Bug 480: a rollout cancels a drain that is copying a large disk](bug-480-a-slow-drain-is-given-up.md) | Fixed. |
+| [Bug 481: `vm stop` and `vm reboot` refuse a domain](bug-481-no-stop-for-a-domain.md) | Fixed. |
+| [Bug 482: a scenario cannot reopen a rack that it has drained host by host](bug-482-a-rack-drained-by-its-hosts.md) | Fixed. |
+| [Bug 483: a reinstalled host boots an older image](bug-483-a-reinstalled-host-boots-an-old-image.md) | Fixed. |
+| [Bug 484: `--lose-state` waives the log of images](bug-484-lose-state-waives-the-log.md) | Fixed. |
+| [Bug 485: an evacuation refuses a domain that has just moved](bug-485-no-evacuation-just-after-a-move.md) | Fixed. |
+| [Bug 486: a spoilt log of images is not renewed](bug-486-a-spoilt-log-is-not-renewed.md) | Fixed. |
+| [Bug 487: a scenario cannot send traffic to a group of several tenants](bug-487-traffic-to-several-tenants.md) | Fixed. |
+| [Bug 489: a VM cannot move on, and is not told why](bug-489-a-disk-whose-source-is-lost.md) | Fixed. |
+| [Bug 490: a transient domain's reboot uses an older image](bug-490-a-reboot-skips-the-log.md) | Fixed. |
+| [Bug 491: a suspended domain passes the dry run](bug-491-a-suspended-domain-passes-the-dry-run.md) | Fixed. |
+| [Bug 492: the judge fails a preparation that makes room](bug-492-the-judge-and-a-preparation-that-makes-room.md) | Fixed. |
+| [Bug 493: the judge fails a modelled destination that dies before its commit](bug-493-the-judge-and-a-modelled-destination.md) | Fixed. |
+| [Bug 494: the judge expects a VM that has made room to go back](bug-494-the-judge-expects-a-first-home.md) | Fixed. |
+| [Bug 501: a disk with an I/O thread loses flushed writes](bug-501-a-cleared-bitmap.md) | Fixed. |
+| [Bug 502: Ferry's bitmap aborts a domain's QEMU](bug-502-a-bitmap-that-aborts-qemu.md) | Fixed. |
+| [Bug 503: a guest resumes on another base image](bug-503-a-replaced-base.md) | Fixed. |
+| [Bug 504: a stopped domain's overlay lands on another base](bug-504-an-overlay-on-another-base.md) | Fixed. |
+| [Bug 505: a stopped domain arrives on somebody else's block device](bug-505-somebody-elses-block-device.md) | Fixed. |
+| [Bug 506: another domain's disk becomes a clone's base](bug-506-a-writable-disk-as-a-base.md) | Fixed. |
+| [Bug 507: a stopped domain's move drops confirmed edits](bug-507-edits-during-a-stopped-move.md) | Fixed. |
+| [Bug 508: a power cut after a live move loses the TPM and the UEFI variables](bug-508-firmware-state-is-not-flushed.md) | Fixed. |
+| [Bug 509: an old label overrules an adoption](bug-509-an-old-label.md) | Fixed. |
+| [Bug 510: Ferry deletes a running guest's only disk](bug-510-a-linked-spare.md) | Fixed. |
+| [Bug 511: `virsh blockpull` early in a move kills the guest](bug-511-a-block-job-between-two-jobs.md) | Fixed. |
+| [Bug 512: a command on the destination leaves the guest running nowhere](bug-512-a-command-before-the-first-run.md) | Fixed. |
+| [Bug 513: a confirmed `virsh define` is lost in a move](bug-513-a-definition-lost-in-a-move.md) | Fixed. |
+| [Bug 514: a domain boots from an earlier owner's definition](bug-514-an-earlier-owners-definition.md) | Fixed. |
+| [Bug 515: a wipe loses domains, and a restore sends them back](bug-515-nobody-keeps-a-domains-record.md) | Fixed. |
+| [Bug 516: a boot that is refused leaves its guest running](bug-516-a-failed-boot-runs-on.md) | Fixed. |
+| [Bug 517: a keeper's death ends a guest whose storage never failed](bug-517-returned-reads.md) | Fixed. |
+| [Bug 518: a command that has ended acts again](bug-518-a-late-request.md) | Fixed. |
+| [Bug 519: a repeated deletion takes a group](bug-519-a-name-that-is-a-vm-and-a-group.md) | Fixed. |
 | [Bug 520: after a restore, `undrain` reopens a rack under its command](bug-520-undrain-under-a-forgotten-command.md) | Fixed. |
 | [Bug 521: a drain exits 0 for a rack that runs VMs](bug-521-a-drain-answers-for-fewer-places.md) | Fixed. |
 | [Bug 522: a restart against the policy](bug-522-a-restart-against-the-policy.md) | Fixed. |
 | [Bug 523: a record deletes files](bug-523-a-record-deletes-files.md) | Fixed. |
+| [Bug 524: the API drops unknown fields](bug-524-the-api-drops-unknown-fields.md) | Fixed. |
 | [Bug 525: a rollout reboots one rack of the control plane while another is off](bug-525-two-racks-of-the-control-plane.md) | Fixed. |
 | [Bug 526: the status calls a rack safe that its rollout then fills](bug-526-safe-inside-a-rollout.md) | Fixed. |
 | [Bug 527: `resume --retry` reopens a rack whose command failed](bug-527-a-retry-reopens-a-failed-rack.md) | Fixed. |
@@ -485,45 +497,63 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 529: a cancelled rollout resumes by itself](bug-529-a-rollout-resumes-by-itself.md) | Fixed. |
 | [Bug 530: "every host has rebooted", and one has not](bug-530-a-host-that-did-not-reboot.md) | Fixed. |
 | [Bug 531: a rollout leaves every rack closed, and exits 0](bug-531-every-rack-stays-closed.md) | Fixed. |
-| [Bug 557: the gate fails on a fresh machine](bug-557-the-gate-lacks-ovmf.md) | Fixed. |
-| [Bug 650: a canary is reopened before its reboot](bug-650-a-late-reboot.md) | Fixed. |
-| [Bugs 503 to 506: a moved VM opens the wrong file](bug-503-to-506-the-wrong-file.md) | Fixed. |
-| [Bugs 507 and 551: a stopped VM's move lacks a live move's guards](bug-507-and-551-a-stopped-move-without-guards.md) | Fixed. |
-| [Bug 665: a deleted VM takes another VM's disk away](bug-665-a-deleted-vm-takes-a-disk.md) | Fixed. |
 | [Bug 532: a private disk arrives readable](bug-532-a-private-disk-becomes-readable.md) | Fixed. |
-| [Bug 546: a prepared copy fills the destination's drive](bug-546-a-copy-fills-the-drive.md) | Fixed. |
-| [Bug 549: a domain that lands on its spare cannot boot](bug-549-a-spare-keeps-libvirts-claim.md) | Fixed. |
-| [Bug 558: a dry run passes disks that cannot move](bug-558-disks-that-pass-a-dry-run.md) | Narrowed. |
-| [Open finds of the reviews of 8d6a4501, and of its fixes](open-after-8d6a4501.md) | Open. |
-| [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
-| [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
-| [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |
-| [Bug 504: a stopped domain's overlay lands on another base](bug-504-an-overlay-on-another-base.md) | Fixed. |
-| [Bug 505: a stopped domain arrives on somebody else's block device](bug-505-somebody-elses-block-device.md) | Fixed. |
-| [Bug 506: another domain's disk becomes a clone's base](bug-506-a-writable-disk-as-a-base.md) | Fixed. |
-| [Bug 524: the API drops unknown fields](bug-524-the-api-drops-unknown-fields.md) | Fixed. |
+| [Bug 533: a dry run sends console passwords to hosts that the domain never reaches](bug-533-a-dry-run-sends-passwords.md) | Fixed. |
 | [Bug 534: a viewer can keep a rollout's claim alive](bug-534-a-viewer-renews-a-claim.md) | Fixed. |
 | [Bug 535: a drain moves VMs onto a host whose tunnel is dead](bug-535-a-dead-tunnel.md) | Fixed. |
 | [Bug 536: a host with an MTU of 1500 takes VMs that need 1550](bug-536-an-mtu-of-1500.md) | Fixed. |
 | [Bug 537: `vm create --interface` takes the host's own uplink](bug-537-the-uplink-becomes-a-port.md) | Fixed. |
 | [Bug 538: upgrading an agent drops its guests' UDP and TCP](bug-538-an-upgrade-drops-offloaded-frames.md) | Fixed. |
+| [Bug 539: a restarted spread group is down all at once](bug-539-a-spread-group-boots-together.md) | Fixed. |
 | [Bug 540: `vm reboot` leaves a VM stopped](bug-540-a-reboot-loses-its-room.md) | Fixed. |
+| [Bug 541: an evacuation misses VMs, boots stopped ones, or fails for a prepared host](bug-541-the-wrong-vms-are-evacuated.md) | Fixed. |
 | [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed. |
 | [Bug 543: VMs go to an excluded rack, or to a cordoned host](bug-543-exclusions-and-cordons.md) | Fixed. |
 | [Bug 544: agents ignore `--ignore-spread` and `--spread=false`](bug-544-agents-ignore-waived-spread.md) | Fixed. |
 | [Bug 545: returns forget VMs in silence](bug-545-returns-forget-vms.md) | Fixed. |
-| [Bug 674: under load, retries over a path that flaps add nothing](bug-674-retries-that-add-nothing.md) | Fixed. |
+| [Bug 546: a prepared copy fills the destination's drive](bug-546-a-copy-fills-the-drive.md) | Fixed. |
+| [Bug 547: storage that has stalled before any pause silences a guest](bug-547-a-stall-before-the-pause.md) | Fixed for the destination's drive, and in part for a domain's shared disks. |
+| [Bug 548: one failure to use a label is final](bug-548-a-label-is-tried-once.md) | Fixed. |
+| [Bug 549: a domain that lands on its spare cannot boot](bug-549-a-spare-keeps-libvirts-claim.md) | Fixed. |
+| [Bug 550: a move is aborted if its guest leaves a local disk alone](bug-550-an-idle-disk.md) | Fixed. |
+| [Bug 551: the copy of a stopped VM's disks ignores orders](bug-551-a-stopped-move-ignores-orders.md) | Fixed. |
+| [Bug 552: an orderly restart of libvirtd in the pause keeps the guest paused](bug-552-a-libvirtd-that-hangs-as-it-stops.md) | Fixed. |
+| [Bug 553: a boot on another host breaks the move hook's contract](bug-553-a-boot-skips-the-move-hook.md) | Fixed. |
+| [Bug 554: the example hook detaches a volume that another domain uses](bug-554-a-shared-volume-is-detached.md) | Fixed. |
+| [Bug 555: a large domain's move is aborted as too slow, on an idle link](bug-555-a-local-pass-taken-for-a-slow-link.md) | Fixed. |
+| [Bug 556: the lab passes a build whose last pass of a domain sends nothing](bug-556-the-lab-hides-a-lost-last-pass.md) | Fixed. |
+| [Bug 557: the gate fails on a fresh machine](bug-557-the-gate-lacks-ovmf.md) | Fixed. |
+| [Bug 558: a dry run passes disks that cannot move](bug-558-disks-that-pass-a-dry-run.md) | Narrowed. |
+| [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |
 | [Bug 560: `--if-stuck restart` gives up a VM that turns hot](bug-560-a-hot-vm-is-not-restarted.md) | Fixed. |
 | [Bug 561: guests that invent link-local addresses both hold a virtual IP](bug-561-vrrp-from-an-invented-address.md) | Fixed. |
 | [Bug 562: the limit on broadcasts counts deleted VMs](bug-562-deleted-vms-count-against-floods.md) | Fixed. |
 | [Bug 563: a called-off pause is reported as no longer than its watchdog](bug-563-a-pause-is-understated.md) | Fixed in part. |
+| [Bug 564: a guest that powers off beside a full disk is `lost`](bug-564-a-shutdown-on-a-full-disk.md) | Fixed. |
 | [Bug 565: a dead gateway is in no event, and not in the status](bug-565-a-dead-gateway.md) | Fixed. |
 | [Bug 566: events leave out labels and requirements](bug-566-events-leave-out-maps.md) | Fixed. |
+| [Bug 610: a guest boots or arrives on a soft mount](bug-610-a-soft-mount.md) | Fixed. |
+| [Bug 630: a `virsh define` on the destination races with Ferry's](bug-630-an-edit-races-with-the-definition.md) | Fixed. |
+| [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | QEMU's own, and only without KVM. |
+| [Bug 640: `--fenced` is believed while the host's kernel answers](bug-640-a-false-fence.md) | Fixed. |
+| [Bug 641: an evacuated domain lacks a confirmed edit](bug-641-an-unsaved-edit.md) | Open, in part. |
+| [Bug 650: a canary is reopened before its reboot](bug-650-a-late-reboot.md) | Fixed. |
+| [Bug 651: a firewall hides a live host](bug-651-a-firewall-hides-a-live-host.md) | Fixed. |
+| [Bug 660: a transient domain boots with an older TPM](bug-660-an-older-tpm.md) | Fixed. |
+| [Bug 661: a transient domain boots with older UEFI variables](bug-661-older-variables.md) | Fixed. |
+| [Bug 662: a domain that dies as its local disk arrives loses its UEFI variables](bug-662-the-templates-variables.md) | Fixed. |
+| [Bug 663: an arrival overwrites a renamed domain's UEFI variables](bug-663-a-renamed-domains-variables.md) | Fixed. |
+| [Bug 664: a definition that is left behind can be started](bug-664-a-definition-left-behind.md) | Fixed. |
+| [Bug 665: a deleted VM takes another VM's disk away](bug-665-a-deleted-vm-takes-a-disk.md) | Fixed. |
+| [Bug 666: the cure for a domain in doubt loses its TPM, or hides its disk](bug-666-the-cure-for-a-domain-in-doubt.md) | Fixed. |
+| [Bug 667: a domain is shut down for a restart that its disk cannot follow](bug-667-a-restart-in-vain.md) | Fixed. |
 | [Bug 668: `host readdress` cuts off the VMs of a prepared drain](bug-668-a-new-address-in-a-prepared-drain.md) | Fixed. |
+| [Bug 669: a wipe or restore forgets a disconnected external VM](bug-669-a-disconnected-vm-is-forgotten.md) | Fixed. |
 | [Bug 670: after a restore, new VMs get a subnet that was deleted](bug-670-a-deleted-subnet-returns.md) | Fixed. |
 | [Bug 671: `host remove` accepts a host that is still in use](bug-671-a-host-in-use-is-removed.md) | Fixed. |
 | [Bug 672: `ferry join --addr` prints steps that leave the host unreachable](bug-672-joins-wrong-steps.md) | Fixed. |
 | [Bug 673: a move's event calls a restart of the store a restore](bug-673-a-restart-is-called-a-restore.md) | Fixed. |
+| [Bug 674: under load, retries over a path that flaps add nothing](bug-674-retries-that-add-nothing.md) | Fixed. |
 | [Bug 675: a viewer reads a rollout's command](bug-675-viewers-read-a-rollouts-command.md) | Fixed. |
 | [Bug 680: a host's drain inside a rollout's command holds nothing](bug-680-a-hosts-drain-inside-a-command.md) | Fixed. |
 | [Bug 681: after a restore, a rollout reopens a rack that an operator has taken over](bug-681-a-takeover-is-forgotten.md) | Fixed. |
@@ -534,46 +564,33 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 686: a rollout without a command calls a rack of the control plane safe while another is off](bug-686-a-second-rack-of-the-control-plane.md) | Fixed. |
 | [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
-| [Bug 539: a restarted spread group is down all at once](bug-539-a-spread-group-boots-together.md) | Fixed. |
-| [Bug 669: a wipe or restore forgets a disconnected external VM](bug-669-a-disconnected-vm-is-forgotten.md) | Fixed. |
-| [The rest of bug 671: a host that is declared down is removed while it runs a VM](bug-671-a-host-that-is-down-but-answers.md) | Fixed. |
-| [Bug 696: a prepared drain moves VMs to a host whose tunnel has since broken](bug-696-a-tunnel-breaks-after-a-preparation.md) | Fixed. |
-| [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
-| [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
-| [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
 | [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open in one case. |
-| [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
-| [Bug 564: a guest that powers off beside a full disk is `lost`](bug-564-a-shutdown-on-a-full-disk.md) | Fixed. |
 | [Bug 690: a staged copy or a spare gets a running VM killed](bug-690-a-staged-copy-gets-a-vm-killed.md) | Fixed. |
-| [Bug 533: a dry run sends console passwords to hosts that the domain never reaches](bug-533-a-dry-run-sends-passwords.md) | Fixed. |
-| [Bug 552: an orderly restart of libvirtd in the pause keeps the guest paused](bug-552-a-libvirtd-that-hangs-as-it-stops.md) | Fixed. |
-| [Bug 555: a large domain's move is aborted as too slow, on an idle link](bug-555-a-local-pass-taken-for-a-slow-link.md) | Fixed. |
-| [Bug 556: the lab passes a build whose last pass of a domain sends nothing](bug-556-the-lab-hides-a-lost-last-pass.md) | Fixed. |
-| [Bug 630: a `virsh define` on the destination races with Ferry's](bug-630-an-edit-races-with-the-definition.md) | Fixed. |
+| [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 | [Bug 692: an earlier rollout keeps the present one from being put back](bug-692-an-earlier-rollout-comes-back.md) | Fixed. |
 | [Bug 693: one lab's move refuses another lab's domain of that name](bug-693-labs-share-a-barrier.md) | Fixed. |
+| [Bug 694: an evacuation trusts a log that QEMU could not write](bug-694-a-log-that-cannot-be-written.md) | Open, in part. |
+| [Bug 695: the log of images ties a domain to a share that it has left](bug-695-a-log-on-a-share-that-was-left.md) | Fixed. |
+| [Bug 696: a prepared drain moves VMs to a host whose tunnel has since broken](bug-696-a-tunnel-breaks-after-a-preparation.md) | Fixed. |
+| [Bug 697: `ferry vm stop` misses a domain that libvirt has just started](bug-697-a-stop-misses-a-domain.md) | Fixed. |
 | [Bug 698: a running domain with a local disk in libvirt's own directory cannot move](bug-698-a-disk-in-libvirts-directory.md) | Fixed. |
 | [Bug 699: a paused drain gives up long before its deadline](bug-699-a-paused-drain-gives-up.md) | Fixed. |
 | [Bug 700: a job ends before a stopped VM's disks have changed hands](bug-700-a-job-ends-before-its-disks-have-moved.md) | Fixed. |
-| [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | QEMU's own, and only without KVM. |
+| [Bug 710: two live disks of one epoch](bug-710-two-hosts-are-given-up.md) | Fixed. |
+| [Bug 711: a domain with a large qcow2 image never moves](bug-711-a-large-qcow2-image.md) | Fixed. |
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
-| [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
+| [Bug 760: after a restart of the store, a running domain stays `lost` or `stopped`](bug-760-a-running-domain-stays-lost.md) | Fixed. |
+| [Bug 761: a stopped transient domain with a local disk cannot start](bug-761-a-transient-domain-cannot-start.md) | Fixed. |
 | [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed. |
 | [Bug 763: an overlay on a shared base cannot leave an older host](bug-763-a-shared-base-in-an-upgrade.md) | Fixed. |
 | [Bug 764: a template leaves a linked clone of the other kind](bug-764-a-template-leaves-its-clone.md) | Fixed. |
 | [Bug 765: a copy that reuses a spare loses its guard with its agent](bug-765-a-reused-spare-loses-its-guard.md) | Fixed. |
 | [Bug 766: a guest that was to restart stays down if libvirtd crashes](bug-766-libvirtd-crashes-as-it-kills-qemu.md) | Fixed. |
 | [Bug 770: the gate times routes under the race detector, beside other tests](bug-770-routes-timed-under-the-race-detector.md) | Fixed. |
-| [Bug 694: an evacuation trusts a log that QEMU could not write](bug-694-a-log-that-cannot-be-written.md) | Open, in part. |
-| [Bug 695: the log of images ties a domain to a share that it has left](bug-695-a-log-on-a-share-that-was-left.md) | Fixed. |
-| [Bug 697: `ferry vm stop` misses a domain that libvirt has just started](bug-697-a-stop-misses-a-domain.md) | Fixed. |
-| [Bug 760: after a restart of the store, a running domain stays `lost` or `stopped`](bug-760-a-running-domain-stays-lost.md) | Fixed. |
-| [Bug 761: a stopped transient domain with a local disk cannot start](bug-761-a-transient-domain-cannot-start.md) | Fixed. |
-| [Bug 774: a stalled share with only a CD stops a guest](bug-774-a-stalled-cd.md) | Fixed. |
-| [Bug 559: pinned vCPUs lose their shape, and a boot overrides the hook's pins](bug-559-pinned-vcpus-lose-their-shape.md) | Fixed. |
 | [Bug 771: a renamed domain boots an old disk](bug-771-a-label-under-an-old-name.md) | Fixed. |
 | [Bug 772: a spare that was recovered with `ln -s` is deleted](bug-772-a-symbolic-link-to-a-spare.md) | Fixed. |
 | [Bug 773: a domain that writes all over a large qcow2 image never moves](bug-773-scattered-writes.md) | Fixed. |
+| [Bug 774: a stalled share with only a CD stops a guest](bug-774-a-stalled-cd.md) | Fixed. |
 | [Bug 775: libvirt is left believing in saved memory](bug-775-saved-memory-that-is-not-there.md) | Fixed. |
 | [Bug 776: a drain restarts a VM whose destination is only away](bug-776-a-restart-for-an-absent-host.md) | Fixed. |
 | [Bug 777: a host that died before the upgrade keeps drains from being safe](bug-777-a-host-that-died-before-the-upgrade.md) | Open. |
@@ -583,31 +600,13 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 783: a move hook that exits with 255 is called again and again](bug-783-a-hook-exits-with-255.md) | Fixed. |
 | [Bug 784: a move reorders mixed text in a domain's metadata](bug-784-reordered-metadata.md) | Fixed. |
 | [Bug 790: a discarded copy that cannot end keeps its VM from the host](bug-790-a-discarded-copy-that-cannot-end.md) | Fixed. |
-| [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
-| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed. |
+| [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
 | [Bug 800: a restart boots a domain's replaced image](bug-800-a-restart-boots-a-replaced-image.md) | Fixed. |
 | [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
+| [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
-| [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
-| [Bug 920: a domain that is behind loses two requests in each move](bug-920-frames-from-before-the-move.md) | Fixed. |
-| [Bug 921: an accepted move is given up at once, because compression is not counted](bug-921-too-late-without-compression.md) | Fixed. |
-| [Bug 922: a drain spends its whole window waiting for profiles](bug-922-profiles-of-a-crowded-host.md) | Fixed. |
-| [Bug 923: a drain makes a shallow buffer drop tenants' packets](bug-923-shallow-buffers.md) | Open. |
-| [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
-| [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
-| [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |
-| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed. |
-| [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |
-| [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
-| [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
-| [Bugs 940 and 941: a hook's passing failure refuses a job, and its `leave` has no ID](bug-940-a-hook-that-says-try-again.md) | Fixed. |
-| [Bug 942: a QEMU whose log has its process ID in the name gets no log of images](bug-942-a-log-with-a-process-id.md) | Fixed. |
-| [Bug 943 (K11): wrong bytes that no check sees](bug-943-bytes-that-no-check-sees.md) | Open. |
-| [Bug 963: an evacuation drops a transient domain's edits](bug-963-an-edit-of-a-transient-domain.md) | Fixed. |
-| [Bug 962: a stop just after a snapshot loses a transient domain's definition](bug-962-a-stop-just-after-a-snapshot.md) | Fixed. |
-| [Bug 965: `chown -R` keeps a stopped transient domain from starting](bug-965-a-chown-of-a-stopped-domains-log.md) | Fixed. |
-| [Bug 980: a drain cuts a domain's power for a pending `virsh reboot`](bug-980-a-restart-for-a-pending-reboot.md) | Fixed. |
+| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed. |
 | [Bug 810: a stop loses a transient domain's definition](bug-810-a-stop-before-the-first-save.md) | Fixed. |
 | [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
@@ -617,6 +616,22 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 816: a prepared drain moves a VM to a host whose MTU has fallen](bug-816-a-prepared-copy-behind-a-smaller-mtu.md) | Fixed. |
 | [Bug 817: a restore leaves the route of an external VM that was replaced](bug-817-an-orphan-route-after-a-restore.md) | Fixed. |
 | [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Fixed. |
+| [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
+| [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
+| [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |
+| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed. |
+| [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |
+| [Bug 860: a local disk that is a pool's volume cannot move](bug-860-a-pools-volume.md) | Fixed. |
+| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Open. Its fix was undone. |
+| [Bug 862: a base that is named by `..` behind a link is looked for in the wrong place](bug-862-dots-behind-a-link.md) | Fixed. |
+| [Bug 863: a drain does not name a stopped transient domain whose local disk stays](bug-863-an-unnamed-transient-domain.md) | Fixed. |
+| [Bug 864: a drain leaves a stopped guest that has a local disk and a large MTU](bug-864-a-stopped-guest-with-a-large-mtu.md) | Fixed. |
+| [Bug 865: the supervisor's keeper ends a disk's tracking during a move](bug-865-tracking-ends-behind-a-move.md) | Fixed. |
+| [Bug 866: a disk stays on the slow path after its keeper was stuck](bug-866-tracking-that-never-ends.md) | Fixed. |
+| [Bug 867: a keeper's store of descriptors stays one update behind](bug-867-a-store-one-update-behind.md) | Fixed. |
+| [Bug 868: the copy of a local disk lets a guest exceed its `iotune` limits](bug-868-a-round-lifts-iotune.md) | Open on QEMU 10. |
+| [Bug 870: a discarded copy of a disk gets its real name](bug-870-a-discarded-copy-gets-its-name.md) | Fixed. |
+| [Bug 871: a reboot leaves a sound domain off if one of its files has gone](bug-871-a-reboot-misses-a-disk.md) | Fixed. |
 | [Bug 880: a restore undoes a host's growth](bug-880-a-restore-undoes-growth.md) | Fixed. |
 | [Bug 881: a member that rejoins makes the store wait for one that left with it](bug-881-a-member-that-rejoins.md) | Fixed. |
 | [Bug 882: a canary that is declared down stops no rollout](bug-882-an-evacuated-canary.md) | Fixed. |
@@ -628,41 +643,51 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 888: admission ignores the limit of a memory cgroup](bug-888-a-cgroups-limit.md) | Fixed. |
 | [Bug 889: a restart's copy ignores its cap, and tries only one host](bug-889-a-restarts-copy.md) | The cap is open. |
 | [Bug 890: last week's id passes for a new preparation or return](bug-890-last-weeks-id.md) | Fixed. |
-| [Bug 978: a start that a new leader finishes is blocked by its own room](bug-978-a-start-takes-its-own-room.md) | Fixed. |
-| [Bug 979: a revived rollout says that every host has rebooted](bug-979-a-revived-rollout-vouches.md) | Fixed. |
-| [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
 | [Bug 891: a later drain takes the room of a restart that is waiting](bug-891-a-wait-loses-its-room.md) | Fixed. |
 | [Bug 892: a drain that may restart its VM is refused beside an empty host](bug-892-no-room-beside-an-empty-host.md) | Fixed. |
 | [Bug 893: a passing fault gets a VM's policy overridden](bug-893-an-override-for-a-passing-fault.md) | Fixed. |
+| [Bug 900: a host that answers a fence's poll, and misses the next, is fenced with no probe](bug-900-a-fence-without-a-probe.md) | Fixed. |
+| [Bug 901: a neighbour's firewall keeps a dead host from being fenced](bug-901-a-firewall-rejects-probes.md) | Fixed. |
+| [Bug 902: a live host whose firewall rejects probes is fenced](bug-902-a-hosts-own-firewall.md) | Fixed. |
+| [Bug 903: a leader passes over a host that would refuse its routes](bug-903-routes-under-an-old-key.md) | Fixed. |
+| [Bug 904: a host that is passed over misses a route after a restart of the store](bug-904-unclaimed-routes-are-not-pushed.md) | Fixed. |
+| [Bug 905: a router's interface is refused once it has an IPv6 address](bug-905-a-routers-interface-is-refused.md) | Fixed. |
+| [Bug 906: a webhook whose token is replaced skips its backlog](bug-906-a-webhook-skips-its-backlog.md) | Fixed. |
+| [Bug 907: an external VM is said to be created on another host](bug-907-an-external-vm-on-another-host.md) | Fixed. |
+| [Bug 908: VMs with large specs cannot be deleted together](bug-908-deleting-large-specs.md) | Fixed. |
+| [Bug 909: a list that cannot be written exits 0](bug-909-an-unwritten-list.md) | Fixed. |
+| [Bug 910: two webhooks with a comma between them are one URL](bug-910-webhooks-with-commas.md) | Fixed. |
+| [Bug 911: clients that retry a stopped VM fire an alert](bug-911-an-alert-for-a-stopped-vm.md) | Fixed. |
+| [Bug 920: a domain that is behind loses two requests in each move](bug-920-frames-from-before-the-move.md) | Fixed. |
+| [Bug 921: an accepted move is given up at once, because compression is not counted](bug-921-too-late-without-compression.md) | Fixed. |
+| [Bug 922: a drain spends its whole window waiting for profiles](bug-922-profiles-of-a-crowded-host.md) | Fixed. |
+| [Bug 923: a drain makes a shallow buffer drop tenants' packets](bug-923-shallow-buffers.md) | Open. |
+| [Bug 940: a hook's passing failure refuses a job](bug-940-a-hook-that-says-try-again.md) | Fixed. |
+| [Bug 941: a hook's `leave` has no ID after a boot](bug-941-a-leave-without-an-id.md) | Fixed. |
+| [Bug 942: a QEMU whose log has its process ID in the name gets no log of images](bug-942-a-log-with-a-process-id.md) | Fixed. |
+| [Bug 943 (K11): wrong bytes that no check sees](bug-943-bytes-that-no-check-sees.md) | Open. |
+| [Bug 960: a start parts a VM from a local disk that has never moved](bug-960-a-start-parts-a-vm-from-its-disk.md) | Fixed. |
+| [Bug 961: a stopped transient domain's disks count as nobody's](bug-961-a-stopped-transient-domains-disks.md) | Fixed. |
+| [Bug 962: a stop just after a snapshot loses a transient domain's definition](bug-962-a-stop-just-after-a-snapshot.md) | Fixed. |
+| [Bug 963: an evacuation drops a transient domain's edits](bug-963-an-edit-of-a-transient-domain.md) | Fixed. |
+| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed. |
+| [Bug 965: `chown -R` keeps a stopped transient domain from starting](bug-965-a-chown-of-a-stopped-domains-log.md) | Fixed. |
+| [Bug 966: a replaced router is unreachable until guests' ARP entries expire](bug-966-a-dropped-announcement.md) | Fixed. |
+| [Bug 967: a deleted external VM keeps its port](bug-967-a-renamed-interface.md) | Fixed. |
+| [Bug 968: revoking the last controller ends the control plane](bug-968-revoking-the-last-controller.md) | Fixed. |
+| [Bug 969: a standby resets a watcher's stream](bug-969-a-watcher-at-a-standby.md) | Fixed. |
+| [Bug 970: broadcasts to a stopped VM fire an alert](bug-970-broadcasts-to-a-stopped-vm.md) | Fixed. |
+| [Bug 971: events mislead about failures, tenants and wipes](bug-971-events-that-mislead.md) | Fixed. |
 | [Bug 972: a repeated evacuation leaves off a VM that ran on the dead host](bug-972-an-evacuation-forgets-a-vm.md) | Fixed. |
 | [Bug 973: a VM's own reservation blocks its evacuation](bug-973-a-restart-blocks-an-evacuation.md) | Fixed. |
 | [Bug 974: a drain of several places ignores a maintenance's exclusions](bug-974-exclusions-of-several-places.md) | Fixed. |
-| [Bug 960: a start parts a VM from a local disk that has never moved](bug-960-a-start-parts-a-vm-from-its-disk.md) | Fixed. |
-| [Bug 968: revoking the last controller ends the control plane](bug-968-revoking-the-last-controller.md) | Fixed. |
-| [Bug 969: a standby resets a watcher's stream](bug-969-a-watcher-at-a-standby.md) | Fixed. |
-| [Bug 971: events mislead about failures, tenants and wipes](bug-971-events-that-mislead.md) | Fixed. |
-| [Bug 900: a host that answers a fence's poll, and misses the next, is fenced with no probe](bug-900-a-fence-without-a-probe.md) | Fixed. |
-| [Bugs 901 and 902: a firewall's rejection is taken for the wrong machine's](bug-901-a-firewall-rejects-probes.md) | Fixed. |
-| [Bug 966: a replaced router is unreachable until guests' ARP entries expire](bug-966-a-dropped-announcement.md) | Fixed. |
-| [Bug 967: a deleted external VM keeps its port](bug-967-a-renamed-interface.md) | Fixed. |
 | [Bug 975: an interrupted start leaves its VM `lost`](bug-975-an-interrupted-start.md) | Fixed. |
 | [Bug 976: a host that was away keeps a revoked virtual IP](bug-976-a-virtual-ip-on-an-absent-host.md) | Fixed. |
-| [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
-| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
-| [Bug 860: a local disk that is a pool's volume cannot move](bug-860-a-pools-volume.md) | Fixed. |
-| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Open. Its fix was undone. |
-| [Bug 862: a base that is named by `..` behind a link is looked for in the wrong place](bug-862-dots-behind-a-link.md) | Fixed. |
-| [Bug 863: a drain does not name a stopped transient domain whose local disk stays](bug-863-an-unnamed-transient-domain.md) | Fixed. |
-| [Bug 864: a drain leaves a stopped guest that has a local disk and a large MTU](bug-864-a-stopped-guest-with-a-large-mtu.md) | Fixed. |
-| [Bug 865: the supervisor's keeper ends a disk's tracking during a move](bug-865-tracking-ends-behind-a-move.md) | Fixed. |
-| [Bug 866: a disk stays on the slow path after its keeper was stuck](bug-866-tracking-that-never-ends.md) | Fixed. |
-| [Bug 867: a keeper's store of descriptors stays one update behind](bug-867-a-store-one-update-behind.md) | Fixed. |
-| [Bug 961: a stopped transient domain's disks count as nobody's](bug-961-a-stopped-transient-domains-disks.md) | Fixed. |
-| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed. |
-| [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
+| [Bug 977: a dead host fails `ferry vm virtual-ip` for good](bug-977-a-virtual-ip-on-a-dead-host.md) | Fixed. |
+| [Bug 978: a start that a new leader finishes is blocked by its own room](bug-978-a-start-takes-its-own-room.md) | Fixed. |
+| [Bug 979: a revived rollout says that every host has rebooted](bug-979-a-revived-rollout-vouches.md) | Fixed. |
+| [Bug 980: a drain cuts a domain's power for a pending `virsh reboot`](bug-980-a-restart-for-a-pending-reboot.md) | Fixed. |
 | [Bug 981: a sparse base image stalls a drain](bug-981-a-sparse-base.md) | Fixed. |
-| [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
-| [Bug 870: a discarded copy of a disk gets its real name](bug-870-a-discarded-copy-gets-its-name.md) | Fixed. |
 | [Bug 982: a new leader drops a stored job as damaged](bug-982-a-stored-job-is-dropped.md) | Fixed. |
 | [Bug 984: a cancelled move is sent to an old agent](bug-984-a-cancelled-order-to-an-old-agent.md) | Fixed. |
 | [Bug 985: a stop spoils a transient domain's definition if an image is away](bug-985-a-stop-without-an-image.md) | Fixed. |

@@ -2,7 +2,7 @@
 
 **State:** fixed. A move never turns an autostart flag off, on either host, so it has none to turn on again.
 
-**How it showed.** An independent tester found it. During a move, the command succeeded on the source, and the destination then turned the flag on.
+**How it showed.** An independent review found it. During a move, the command succeeded on the source, and the destination then turned the flag on.
 
 **The cause.** The keeper turned libvirt's flag off for the move, so that a host which reboots starts no second copy. The command then had nothing to change, waited for no job, and left no trace.
 
@@ -24,6 +24,6 @@ Setting the flag just after the destination's job was considered. A command that
 
 **The cost.** Ferry replaces a link of libvirt's. During a move, the command waits for up to 30 s. A destination shows the placeholder for a moment, or after a power cut until its agent is back.
 
-**An independent tester** checked the first fix. After a power cut of the source, in the copy or at the commit, a parked flag booted nothing even without the hook, and the flag came back on the domain's host alone.
+**An independent review** checked the first fix. After a power cut of the source, in the copy or at the commit, a parked flag booted nothing even without the hook, and the flag came back on the domain's host alone.
 
 **Tests.** `TestAutostartThatIsTurnedOffDuringAMoveStaysOff`, `TestAutostartThatIsTurnedOffAsADomainArrivesStaysOff`, `TestAutostartThatIsTurnedOffAfterARestartInAMoveStaysOff` and `TestEachAutostartFlagFollowsItsDomain`.

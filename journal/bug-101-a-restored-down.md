@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester took a backup while a rack was declared down, brought the rack back, stopped one of its agents, and restored the backup. `ferry host check` and `ferry drain` then said that the host was safe to power off, while a VM ran there.
+**How it showed.** An independent review took a backup while a rack was declared down, brought the rack back, stopped one of its agents, and restored the backup. `ferry host check` and `ferry drain` then said that the host was safe to power off, while a VM ran there.
 
 **Cause.** "Down" in a restored record was taken for the operator's present word.
 
@@ -12,4 +12,4 @@
 
 **Test.** `TestAHostThatABackupDeclaresDownIsNotSafeToPowerOff`.
 
-**Review.** An independent tester repeated the case, and tried old copies of the members' disks in place of a backup. The host was never called safe.
+**Review.** An independent review repeated the case, and tried old copies of the members' disks in place of a backup. The host was never called safe.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restored a backup from before a rotation of the authority. That undid a later stop and policy. A wipe afterwards lost every VM's record, since the store refused each host's claim.
+**How it showed.** An independent review restored a backup from before a rotation of the authority. That undid a later stop and policy. A wipe afterwards lost every VM's record, since the store refused each host's claim.
 
 **Cause.** A rotation changes only the signature of a permit. A host took the backup's record for one with another permit, so it did not put its stop back, and it then copied the void signature over its own.
 
@@ -16,4 +16,4 @@ If the store begins again in the middle of a rotation, it refuses one write for 
 
 **Tests.** `TestAHostKeepsItsSignaturesOverThoseOfABackupFromBeforeARotation`, `TestAHostMayReplaceASignatureOnlyByALaterAuthoritys`, and on real processes the end of `TestTheAuthorityIsRotatedWhileVMsMove`.
 
-An independent tester reran the case, and mixed the steps of rotations at random with restores, wipes and the loss of hosts. No record, stop or policy was lost.
+An independent review reran the case, and mixed the steps of rotations at random with restores, wipes and the loss of hosts. No record, stop or policy was lost.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester upgraded a fleet while one rack was declared down, and then brought that rack back on release 0.1. `ferry vm reboot` shut a VM there down and could not start it, and after `ferry vm policy` a VM could neither move nor stop.
+**How it showed.** An independent review upgraded a fleet while one rack was declared down, and then brought that rack back on release 0.1. `ferry vm reboot` shut a VM there down and could not start it, and after `ferry vm policy` a VM could neither move nor stop.
 A dry run also planned moves that the old host then refused.
 
 **Cause.** Settings are signed from when every host that is up can read them. That check was made once, and trusted for good.
@@ -14,4 +14,4 @@ A new VM's settings are still always signed, so that a host gains nothing by pos
 
 **Since then.** Agents of release 0.1 are [no longer supported](ending-the-upgrade.md), so the fix and its test have been deleted.
 
-An independent tester repeated the case, and it held. But with only old hosts open, a reboot on a cordoned host still stopped a VM with signed settings and could not start it. That reboot is now refused at the outset.
+An independent review repeated the case, and it held. But with only old hosts open, a reboot on a cordoned host still stopped a VM with signed settings and could not start it. That reboot is now refused at the outset.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester found it. With 2,200 documents of 1 MiB, a backup failed after a minute with "the store did not answer", and the member's memory had peaked at 14 GiB.
+**How it showed.** An independent review found it. With 2,200 documents of 1 MiB, a backup failed after a minute with "the store did not answer", and the member's memory had peaked at 14 GiB.
 
 **The cause.** A page of a list was 4,096 records, whatever their size. The member needed more than the ten seconds that a caller allows for a page, and each new try began it again.
 
@@ -11,4 +11,4 @@ The protocol is the same. The backup's [limit of a minute](bug-92-a-large-backup
 
 **The test:** `replica.TestAPageOfLargeRecordsIsSmall`.
 
-An independent tester read the fix, and saw the test fail without it. The large backup was not repeated.
+An independent review read the fix, and saw the test fail without it. The large backup was not repeated.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester put two tenants behind FRR. One got none of its server's broadcasts, and no unicasts either if two VMs had the same addresses. `ferry audit` found nothing wrong.
+**How it showed.** An independent review put two tenants behind FRR. One got none of its server's broadcasts, and no unicasts either if two VMs had the same addresses. `ferry audit` found nothing wrong.
 
 **Cause.** A distinguisher was the host's address and 16 bits made from the VNI's 24. To another speaker, two tenants' routes with the same one were one route. Among 300 tenants, the chance of such a pair is a half.
 
@@ -13,4 +13,4 @@ VMs with the same MAC and IP, in two tenants of such a pair, on hosts whose addr
 
 **Test.** `TestNoTwoTenantsShareADistinguisher`. `TestAMoveOnTheWire` has the new byte.
 
-**Review.** An independent tester repeated the case with FRR. Both tenants got every broadcast and unicast. While the reflectors were upgraded one at a time, FRR gained the missing routes, and dropped a deleted VM's.
+**Review.** An independent review repeated the case with FRR. Both tenants got every broadcast and unicast. While the reflectors were upgraded one at a time, FRR gained the missing routes, and dropped a deleted VM's.

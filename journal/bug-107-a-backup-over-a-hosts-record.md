@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restored a backup after a host had gone down. A VM that had died got back an old policy and a revoked virtual IP. Of two that had shut down while the store was away,
+**How it showed.** An independent review restored a backup after a host had gone down. A VM that had died got back an old policy and a revoked virtual IP. Of two that had shut down while the store was away,
 one lost its policy, and the other was replaced by a deleted VM of its name. A wipe in place of the restore lost nothing.
 
 **Cause.** `handover.PutBack` put back a lost VM's settings only together with a newer permit. `handover.Stop` took any record that was stopped, or had a higher sequence, for news, even one from a backup.
@@ -15,4 +15,4 @@ A stop is recorded over any record that would yield to the copy's permit.
 **Tests.** `TestARestoreKeepsTheLaterPolicyOfAVMThatHasDied`, `TestALostVMsLaterSettingsArePutBackUnderTheSamePermit` and `TestAShutdownIsRecordedOverAnOlderRecordFromABackup`.
 `TestABackupsDeletedVMDoesNotReplaceTheVMOfALostHost` covers a host that never returns.
 
-An independent tester reran both cases, and mixed changes of policy, stops and power cuts at random with restores. No policy was undone.
+An independent review reran both cases, and mixed changes of policy, stops and power cuts at random with restores. No policy was undone.

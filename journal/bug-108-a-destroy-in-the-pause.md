@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester found it. `virsh destroy` came on the source after the guest had been sent, and before it was released. It said "destroyed", and the move was committed.
+**How it showed.** An independent review found it. `virsh destroy` came on the source after the guest had been sent, and before it was released. It said "destroyed", and the move was committed.
 
 **The cause.** That command waits for no job. It sends SIGTERM, which a sealed QEMU does not obey, and the keeper released the copy without looking.
 
@@ -13,6 +13,6 @@ We see no fix for that. Both wishes reach the source as the same signal, and lib
 
 **The cost.** The keeper reads one file of `/proc` in the pause.
 
-**An independent tester** repeated the first case, held the pause until libvirt had sent SIGKILL, and killed the keeper or libvirtd after the command. The guest never ran on the destination. If libvirtd dies, the command fails, QEMU still ends, and the domain is `lost`.
+**An independent review** repeated the first case, held the pause until libvirt had sent SIGKILL, and killed the keeper or libvirtd after the command. The guest never ran on the destination. If libvirtd dies, the command fails, QEMU still ends, and the domain is `lost`.
 
 **Tests.** `TestADomainThatIsDestroyedInThePauseRunsNowhere`.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester created a VM on a host that reached no reflector, which refuses a boot after 10 s. Meanwhile a second command started the VM elsewhere, or deleted it and created another of its name.
+**How it showed.** An independent review created a VM on a host that reached no reflector, which refuses a boot after 10 s. Meanwhile a second command started the VM elsewhere, or deleted it and created another of its name.
 When the refusal came, the first command destroyed that running VM, deleted its record, and exited 3. That happened in 6 runs of 6.
 
 **Cause.** A refused create freed its name with an ordinary deletion, which takes whatever has the name by then.
@@ -15,7 +15,7 @@ At first it took the record from before the VM's disk was identified for its own
 
 **Test.** `TestARefusedCreateDestroysNoVMThatRunsByThen`.
 
-An independent tester repeated both cases on real processes, and the running VM was left alone each time.
+An independent review repeated both cases on real processes, and the running VM was left alone each time.
 
 Another found that the record was still deleted if other commands had booted the VM and stopped it meanwhile, since a stop changes neither its sequence nor its permit. Such a record now stays
 (`TestARefusedCreateDeletesNoVMThatHasRunAndStopped`). That was shown with stand-ins for the agents, and not on real processes.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester took a backup, moved a host to the rack r0, and restored the backup. `ferry drain r0` then moved a VM onto that host, and called r0 safe to power off.
+**How it showed.** An independent review took a backup, moved a host to the rack r0, and restored the backup. `ferry drain r0` then moved a VM onto that host, and called r0 safe to power off.
 
 **Cause.** The store lets a host change its rack only while it is cordoned, so the agent could not correct the restored record. It carried on under that record, and told no controller.
 
@@ -13,12 +13,12 @@ Once a store has been wiped or restored, such a report keeps that rack from bein
 
 **Tests.** `TestARestoreTakesNoHostOutOfItsRack` and `TestARackIsNotSafeWhileARestoredHostSaysThatItIsThere`.
 
-**Review.** An independent tester repeated the case, and then also emptied the controllers' disks. The rack was not called safe, with the agent running or stopped, and the advice worked.
+**Review.** An independent review repeated the case, and then also emptied the controllers' disks. The rack was not called safe, with the agent running or stopped, and the advice worked.
 But `ferry audit` said nothing of that host. It now names it, and exits 1 (`TestAnAuditNamesARestoredHostThatSaysItIsInAnotherRack`).
 
 **The second half.** Until the advice was followed, a drain could move VMs onto that host, because plans go by the records' racks. A host that disputes its restored rack now takes no VMs at all,
 which also gains a liar nothing (`TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack`).
 
-An independent tester checked that the audit's test fails without its fix.
+An independent review checked that the audit's test fails without its fix.
 
 A later audit met the second half once with the controllers' disks intact, when the restore came within half a second of the change of rack.

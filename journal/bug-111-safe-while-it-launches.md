@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester slowed a host's storage, and froze the leader a second into `ferry vm start`. Under the next leader, `ferry drain` and `ferry host check` called the host safe to power off. Three seconds later the VM ran there.
+**How it showed.** An independent review slowed a host's storage, and froze the leader a second into `ferry vm start`. Under the next leader, `ferry drain` and `ferry host check` called the host safe to power off. Three seconds later the VM ran there.
 
 **Cause.** Only the leader that had ordered a boot knew of it. A host's report left out a copy that was still being launched, so the VM seemed lost.
 
@@ -14,4 +14,4 @@ An agent that restarted used to forget that number until its next poll. It now k
 
 **Tests.** `agent.TestANewLeaderLearnsOfEveryStartThatTheLastHasAskedFor` and `cli.TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader`.
 
-An independent tester repeated the case 3 times, and each drain waited for the VM and moved it. The same launch, with a store that went back, showed [bug 125](bug-125-vouching-while-it-launches.md).
+An independent review repeated the case 3 times, and each drain waited for the VM and moved it. The same launch, with a store that went back, showed [bug 125](bug-125-vouching-while-it-launches.md).

@@ -2,7 +2,7 @@
 
 **State:** fixed, unless every host's table is lost too.
 
-**How it showed.** An independent tester deleted an external VM, gave its address to a new VM, and put the store's disks back to before the deletion. Ferry connected the deleted interface again with no order, raised its route above its tombstone, and so left the new VM deaf.
+**How it showed.** An independent review deleted an external VM, gave its address to a new VM, and put the store's disks back to before the deletion. Ferry connected the deleted interface again with no order, raised its route above its tombstone, and so left the new VM deaf.
 
 **Cause.** [Bug 12](bug-12-restored-settings.md) was fixed only for VMs that Ferry boots. An external VM's record was believed at any age, by the loop that reconnects such VMs and by the repair of routes.
 
@@ -14,7 +14,7 @@ Nor is such a VM connected while another that runs has its address.
 
 **Tests.** `TestADeletedGatewayIsNotConnectedFromARestoredRecord`, `TestADeletedServersTombstoneIsNotOutbidAfterARestore` and `TestAMovedServersRouteIsNotOutbidAfterARestore`.
 
-**Review.** An independent tester repeated the case, also with the host rebooted, and the fix held. But it heeded only tombstones. If the VM had been created again behind FRR, or on a host whose agent was stopped,
+**Review.** An independent review repeated the case, also with the host rebooted, and the fix held. But it heeded only tombstones. If the VM had been created again behind FRR, or on a host whose agent was stopped,
 its former interface was connected and took the live server's packets. Behind FRR, `ferry audit` then found nothing wrong. That is mended too, and both cases pass.
 
 **The rest** has the marked test `TestARestoreBringsBackNoDeletedExternalVMAlthoughEveryTableIsLost`. Deleting each restored external VM that the controllers' register lacks was considered, and not built.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester took a backup, deleted a VM, and made its disk the base image of another. After a restore, `ferry vm start` booted the deleted VM, which wrote to that image and ruined the overlay.
+**How it showed.** An independent review took a backup, deleted a VM, and made its disk the base image of another. After a restore, `ferry vm start` booted the deleted VM, which wrote to that image and ruined the overlay.
 
 **Cause.** Whether a disk is another VM's backing file was checked only when it was first put on record.
 
@@ -13,6 +13,6 @@ And the host refuses every boot from a file that is a base image, whether or not
 
 **Tests.** `TestARestoredVMDoesNotBootFromWhatHasBecomeABaseImage` and `TestADiskThatHasBecomeABaseImageIsNotBooted`.
 
-**Review.** An independent tester repeated the case, also with the overlay's VM running and with its host dead, and the boot was refused. But it went ahead if no VM on record had an overlay of the image just then. The host's check was added for that.
+**Review.** An independent review repeated the case, also with the overlay's VM running and with its host dead, and the boot was refused. But it went ahead if no VM on record had an overlay of the image just then. The host's check was added for that.
 
-A second tester repeated all three cases, and each boot was refused.
+A second review repeated all three cases, and each boot was refused.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restarted the store, and later gave a host a new address. Its VM was `running` and deaf until `ferry audit` was run, as in bug 43. So it was after the restore of a backup from before such a change.
+**How it showed.** An independent review restarted the store, and later gave a host a new address. Its VM was `running` and deaf until `ferry audit` was run, as in bug 43. So it was after the restore of a backup from before such a change.
 If the host also had a stopped VM, no VM could be created any more, and no host was safe to power off.
 
 **Cause.** Routes to the old address were taken for the trace of a forgotten host, which stopped the very repair that would have ended them.
@@ -17,5 +17,5 @@ A VM on a forgotten host has no record, or a higher sequence (`TestAHostsOldAddr
 
 **Tests.** `TestARouteToAHostsOldAddressIsRepairedUnasked` and `TestAHostsOldAddressIsNotTakenForAForgottenHost`.
 
-**Review.** An independent tester repeated all three cases, and they passed. The limit above is real: after a restore, even of a backup from after the change, creates and starts were refused
+**Review.** An independent review repeated all three cases, and they passed. The limit above is real: after a restore, even of a backup from after the change, creates and starts were refused
 until a host had been added at the old address and declared down. That worked, and the host could be removed once the stopped VM had been started.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restarted the store while one host was dead. A drain of another host then said that it had had no VMs to move, and left a stopped VM there.
+**How it showed.** An independent review restarted the store while one host was dead. A drain of another host then said that it had had no VMs to move, and left a stopped VM there.
 
 **Cause.** Until every host has reported or is fenced, such a VM is `unknown`, and may not be given to another host. The drain looked only at VMs that it could give away.
 
@@ -12,4 +12,4 @@
 
 **Test.** `TestADrainNamesAStoppedVMThatItHasToLeave`.
 
-**Review.** An independent tester repeated the case. The drain named the VM, and a second one gave it away once the dead host was fenced.
+**Review.** An independent review repeated the case. The drain named the VM, and a second one gave it away once the dead host was fenced.

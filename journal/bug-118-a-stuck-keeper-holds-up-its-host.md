@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester stopped one keeper, and restarted the store. The host's other VMs could then not be moved, and stopped VMs on other hosts not be started, until that keeper ran again.
+**How it showed.** An independent review stopped one keeper, and restarted the store. The host's other VMs could then not be moved, and stopped VMs on other hosts not be started, until that keeper ran again.
 
 **Cause.** A host vouches once each of its copies has confirmed its record, and every such confirmation asked the copy's keeper.
 
@@ -16,6 +16,6 @@ The host still waits if it has lost that record too, or if the keeper got stuck 
 
 **Cost.** One more call to each keeper when the store restarts.
 
-**An independent tester** repeated the first case. The other VMs moved and started, and the stuck one moved once its keeper ran again.
+**An independent review** repeated the first case. The other VMs moved and started, and the stuck one moved once its keeper ran again.
 
 **Tests.** `TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterTheStoreRestarts`, `TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterAWipe` and `TestAStuckKeeperDoesNotKeepARestartedAgentFromVouching`.

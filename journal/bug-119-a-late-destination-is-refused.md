@@ -10,6 +10,6 @@
 
 **The cost.** None.
 
-**An independent tester** saw the test fail without the fix, and pass 20 times with it on a busy machine.
+**An independent review** saw the test fail without the fix, and pass 20 times with it on a busy machine.
 
 **Tests.** `TestAHostThatRunsOutOfTimeNamesNoObstacle`.

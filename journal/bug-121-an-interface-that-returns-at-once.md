@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester moved an external VM's interface to another network namespace and straight back, as a container runtime does when it rolls back. From then on nothing that the VM sent reached its tenant,
+**How it showed.** An independent review moved an external VM's interface to another network namespace and straight back, as a container runtime does when it rolls back. From then on nothing that the VM sent reached its tenant,
 nothing kept its frames from the host's own stack, and it was listed as `running`.
 
 **Cause.** The agent asked once a second whether the interface's index still existed. An interface that returns keeps its index, but the kernel has removed its filter.
@@ -13,4 +13,4 @@ nothing kept its frames from the host's own stack, and it was listed as `running
 
 **Tests.** `TestAnInterfaceThatLeavesAndReturnsCountsAsRemoved`.
 
-**Tried again.** An independent tester repeated the round trip, removed the filter and the qdisc by hand, and put an `ingress` qdisc in their place. The VM was connected again each time. Churn of other interfaces and filters for 15 s caused no false removal.
+**Tried again.** An independent review repeated the round trip, removed the filter and the qdisc by hand, and put an `ingress` qdisc in their place. The VM was connected again each time. Churn of other interfaces and filters for 15 s caused no false removal.

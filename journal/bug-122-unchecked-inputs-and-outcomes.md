@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-An independent tester found these four.
+An independent review found these four.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -15,4 +15,4 @@ An independent tester found these four.
 
 **Tests.** `TestAnOrderWithAMalformedDurationIsRefused`, `TestAnAdoptionThatFailsIsNotRecordedAsDone`, `TestAnEmptyFlagIsBadInput` and `TestAThirdPartysNamesAreChecked`.
 
-**Tried again.** An independent tester repeated the empty flags, and searched the documents, the tests and the commands that Ferry prints for one that passes an empty flag. None was found. An empty entry in a list is refused too, and completion still works.
+**Tried again.** An independent review repeated the empty flags, and searched the documents, the tests and the commands that Ferry prints for one that passes an empty flag. None was found. An empty entry in a list is refused too, and completion still works.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester froze both reflectors, and allowed a second VM an address. The command exited 0, but for 11 s the other hosts dropped that VM's ARP for the address, so a failover failed.
+**How it showed.** An independent review froze both reflectors, and allowed a second VM an address. The command exited 0, but for 11 s the other hosts dropped that VM's ARP for the address, so a failover failed.
 
 **Cause.** Every host checks who may claim a virtual IP, and the command waited only for the VM's own. The controller supplies a host that has no reflector, but a host takes a session's hold time to find that out.
 
@@ -12,4 +12,4 @@
 
 **Tests.** `TestATenantsHostsKnowOfAVirtualIPOnceItIsAllowed`.
 
-**Tried again.** An independent tester allowed and revoked an address in turn with both reflectors frozen, and allowed it with another host's agent frozen or killed. The other host took the claims after each `--allow`, and none after a `--revoke`.
+**Tried again.** An independent review allowed and revoked an address in turn with both reflectors frozen, and allowed it with another host's agent frozen or killed. The other host took the claims after each `--allow`, and none after a `--revoke`.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester gave a tenant an MTU of 8000, and a rack's hosts one of 1600. The dry run of a move there said `planned`, and the move was tried until its deadline.
+**How it showed.** An independent review gave a tenant an MTU of 8000, and a rack's hosts one of 1600. The dry run of a move there said `planned`, and the move was tried until its deadline.
 A drain gave a stopped VM of that tenant to such a host, which then refused to start it.
 
 **Cause.** A host checked the MTU only when it made a port.
@@ -14,5 +14,5 @@ If 64 hosts, or all that are open, refuse a stopped VM, it stays where it is, an
 
 **Tests.** `TestAHostWhoseLinkIsTooSmallIsGivenNoVM`.
 
-**Tried again.** An independent tester repeated the case, and drained running and stopped VMs of such a tenant into a fleet where one host could carry them. All went to that host.
+**Tried again.** An independent review repeated the case, and drained running and stopped VMs of such a tenant into a fleet where one host could carry them. All went to that host.
 `ferry vm create` and `ferry vm start` still choose a host without asking it, and so may fail, naming the MTU, though another would do. `--at` is the way on.

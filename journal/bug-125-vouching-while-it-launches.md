@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester started a stopped VM on another host, whose storage was slow. The leader froze, and the store went back to disks from before the start.
+**How it showed.** An independent review started a stopped VM on another host, whose storage was slow. The leader froze, and the store went back to disks from before the start.
 Under the next leader the VM was `stopped` on its old host, and `ferry vm start` booted it on a third. Two copies ran in 3 runs of 3. With a leader that did not freeze there was one.
 
 **Cause.** A host vouched for a new incarnation of the store once the ledger showed its copies, and a launch is not yet a copy. Only a live leader called its launches off when the store began again.
@@ -14,4 +14,4 @@ such a start is waiting for storage, and launches nothing afterwards.
 
 **Test.** `agent.TestAHostVouchesForNoStoreThatMayHaveForgottenAStart`.
 
-A second tester repeated the case 3 times, and one copy ran. In about 700 creates, starts, reboots, stops, deletions and drains, across changes of leader and restarts of the store, the fix refused none.
+A second review repeated the case 3 times, and one copy ran. In about 700 creates, starts, reboots, stops, deletions and drains, across changes of leader and restarts of the store, the fix refused none.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester dropped the leader's packets to a host, gave `ferry vm delete`, and froze that leader. Under the next leader the deletion was repeated, and a new VM was created with the same name and host.
+**How it showed.** An independent review dropped the leader's packets to a host, gave `ferry vm delete`, and froze that leader. Under the next leader the deletion was repeated, and a new VM was created with the same name and host.
 When the packets passed again, 3 s after the cut, the first request arrived and destroyed the new VM. That happened in 6 runs of 6.
 
 **Cause.** A request to destroy a VM had only its name. A request to shut one down also has its sequence, but a new VM's begins again.
@@ -13,4 +13,4 @@ When the packets passed again, 3 s after the cut, the first request arrived and 
 
 **Test.** `agent.TestAFormerLeadersLateRequestStopsNoVM`.
 
-A second tester repeated the case twice, and the new VM ran on. No stop or deletion was refused for its term across changes of leader and restarts of the store.
+A second review repeated the case twice, and the new VM ran on. No stop or deletion was refused for its term across changes of leader and restarts of the store.

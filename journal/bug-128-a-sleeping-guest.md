@@ -2,7 +2,7 @@
 
 **State:** fixed, unless the guest falls asleep just before the pause.
 
-**How it showed.** An independent tester found it. A guest had suspended itself to memory (S3), and its move was accepted. The guest then ran on neither host until the job's deadline, whatever its `max_silence`.
+**How it showed.** An independent review found it. A guest had suspended itself to memory (S3), and its move was accepted. The guest then ran on neither host until the job's deadline, whatever its `max_silence`.
 
 **The cause.** Ferry took a sleeping guest for one that runs. QEMU wakes such a guest in order to pause it. libvirt never reported that pause, so the keeper's watchdog never started.
 
@@ -16,5 +16,5 @@ Stopping the guest before the leave would close the gap, but [QEMU 7.2 would the
 
 **Tests.** `TestAGuestThatIsAsleepIsLeftAsleep`. `TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep` is marked.
 
-**Review.** An independent tester repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.
+**Review.** An independent review repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.
 None fell asleep just at the pause. The test fails without the check for a sleeping guest, and passed 20 times under load.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester found it. An interface on a tenant's network was unplugged, and plugged in again with the same MAC. It stayed on the bridge that the command named, while `ferry vm list` said `running` and `ferry audit` exited 0.
+**How it showed.** An independent review found it. An interface on a tenant's network was unplugged, and plugged in again with the same MAC. It stayed on the bridge that the command named, while `ferry vm list` said `running` and `ferry audit` exited 0.
 
 **The cause.** Ferry found a domain's TAPs once, when it took the domain, and never looked at them again.
 
@@ -14,5 +14,5 @@ Connecting the new TAP was only considered. The operator has named a bridge for 
 
 **Tests.** `TestAnInterfaceThatIsPluggedInAgainIsReported`.
 
-**Review.** An independent tester repeated the case, also with no agent or keeper running, and the domain was `unplugged`. It stayed `running` through restarts of libvirtd, the agent and the keeper, and through `virsh reset` and `virsh domif-setlink`.
+**Review.** An independent review repeated the case, also with no agent or keeper running, and the domain was `unplugged`. It stayed `running` through restarts of libvirtd, the agent and the keeper, and through `virsh reset` and `virsh domif-setlink`.
 The test fails without either half of the fix, and passed 20 times under load.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester found it. A domain on a tenant's network was shut off, renamed with `virsh domrename`, and started. `ferry vm adopt` took it under its new name, and said that its interface was on the operator's network. It was on no network, and `ferry audit` exited 0.
+**How it showed.** An independent review found it. A domain on a tenant's network was shut off, renamed with `virsh domrename`, and started. `ferry vm adopt` took it under its new name, and said that its interface was on the operator's network. It was on no network, and `ferry audit` exited 0.
 
 **The cause.** The hook keeps interfaces off their bridges by the domain's UUID, and Ferry takes a domain back by its name. An adoption also replaced the hook's list of interfaces without giving back the bridges of those that it dropped.
 
@@ -13,5 +13,5 @@ An adoption gives its bridge back to each interface that the hook has taken out 
 
 **Tests.** `TestARenamedDomainIsNotLeftOnNoNetwork`.
 
-**Review.** An independent tester repeated the case, renamed the domain back, deleted the old name, and adopted the new one with `--join` right after the release. Each time the interface ended on the right network.
+**Review.** An independent review repeated the case, renamed the domain back, deleted the old name, and adopted the new one with `--join` right after the release. Each time the interface ended on the right network.
 The test fails without the refusal, and passed 20 times under load.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** No tester found it: the test of bug 120 failed twice in about 40 runs under load. `ferry vm adopt` exited 1, because "the record has just changed".
+**How it showed.** No review found it: the test of bug 120 failed twice in about 40 runs under load. `ferry vm adopt` exited 1, because "the record has just changed".
 
 **Cause.** Half way through an adoption, a domain looks like one that libvirt has started again. The leader then began to take it back by itself, and replaced the record under the operator's command.
 
@@ -12,4 +12,4 @@
 
 **Test.** `TestAReleasedDomainIsNotAdoptedFromARestoredRecord` now holds the adoption at that point for two polls.
 
-**Review.** An independent tester read the fix, and checked that the test fails without it.
+**Review.** An independent review read the fix, and checked that the test fails without it.

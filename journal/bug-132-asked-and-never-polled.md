@@ -12,4 +12,4 @@
 
 **Test.** `TestAnExternalVMIsReconnectedOnAHostThatIsAskedAllTheTime`.
 
-**Review.** An independent tester read the fix, and checked that the test fails without it. The soak's seed was not played again.
+**Review.** An independent review read the fix, and checked that the test fails without it. The soak's seed was not played again.

@@ -14,5 +14,5 @@ backup's record as it was. The controller then put its own stop back over it.
 
 **Test.** `TestARegistersOldStopDoesNotMakeALostVMAStoppedOne`.
 
-**Review.** An independent tester repeated the case on real processes, with registers from before the start. The VM was `stopped` without the fix, and `lost` with it. VMs whose stops still held were `stopped`.
+**Review.** An independent review repeated the case on real processes, with registers from before the start. The VM was `stopped` without the fix, and `lost` with it. VMs whose stops still held were `stopped`.
 A VM that has died and whose settings have changed since the backup comes back as `stopped`, as it did before.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restored a backup on one member, left it stopped, and ran `ferry store begin --without` it. The store served, and confirmed writes.
+**How it showed.** An independent review restored a backup on one member, left it stopped, and ran `ferry store begin --without` it. The store served, and confirmed writes.
 When that member was started within the hour, the store began again from the backup, and set those writes aside. `ferry store begin` had said that no write would be lost.
 
 **Cause.** A restored disk outranks every disk that does not descend from that restore or a later one ([bug 93](bug-93-a-restore-by-a-slow-clock.md)). A waiver left no trace in that ranking, although it is the operator's later order.
@@ -20,6 +20,6 @@ is refused once: the store says to repeat it.
 **Tests.** `TestARestoreDoesNotOverruleAStoreThatBeganWithoutIt`, and with real members the second case of `TestARestoreHoldsIfTheOtherMembersStartFirst`. That case used to expect the backup to win at once, and wrote nothing in between.
 It now writes, expects the write to stay, repeats the restore, and then makes all its former checks. `TestARestoreByAFastClockDoesNotOverruleAStoreThatBeganWithoutIt` and, with real members, `TestARestoreByAFastClockOverrulesNoWriteThatWasConfirmedWithoutIt` cover the fast clock.
 
-**Review.** Before the fix for a fast clock, an independent tester repeated the case on real processes. The writes stayed, and to empty the member's directory let it join. A restore on a waived member after the waiver won at once, and so did one that needed a waiver for a dead member.
+**Review.** Before the fix for a fast clock, an independent review repeated the case on real processes. The writes stayed, and to empty the member's directory let it join. A restore on a waived member after the waiver won at once, and so did one that needed a waiver for a dead member.
 While the restored member stays out, the restart of one other member of three stops the store until the operator has chosen.
-The tester found the changed test as strict as before, but for the backup's winning without a second restore, which was the bug.
+The review found the changed test as strict as before, but for the backup's winning without a second restore, which was the bug.

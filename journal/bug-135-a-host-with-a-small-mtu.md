@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester lowered one host's MTU. `ferry vm create` and `ferry vm start` chose that host for a tenant with large packets, and failed with its refusal, although another would have done. So did every repeat.
+**How it showed.** An independent review lowered one host's MTU. `ferry vm create` and `ferry vm start` chose that host for a tenant with large packets, and failed with its refusal, although another would have done. So did every repeat.
 
 **Cause.** A move asks its destination beforehand, but that needs a record. Placement knew nothing of MTUs.
 

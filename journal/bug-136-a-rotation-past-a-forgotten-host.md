@@ -13,8 +13,8 @@ A rotation could so be finished without that host, which would then be refused.
 
 **Test.** `TestARotationWaitsForASilentHostThatTheStoreHasForgotten`.
 
-**Review.** An independent tester had met this bug on real processes: after the rotation, the host's running VM had no record, and no VM could be created. With the fix, the check named the host.
+**Review.** An independent review had met this bug on real processes: after the rotation, the host's running VM had no record, and no VM could be created. With the fix, the check named the host.
 But `ferry host down` without `--fenced` made it pass, with the same end, since the store takes back no permit of a retired authority. A host that is declared down is now excused only once the ledger is whole.
 The test has that case too, and on real processes the check failed until the host was fenced. A rotation that is finished in spite of the check still ends in that way.
 
-Another tester found on real processes that a host that is declared down holds up no rotation after a mere restart of the store. After a wipe it did, until it was fenced.
+Another review found on real processes that a host that is declared down holds up no rotation after a mere restart of the store. After a wipe it did, until it was fenced.

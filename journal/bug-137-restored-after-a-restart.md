@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restarted the whole store while a host was silent. `ferry vm start` was refused, rightly, but with "the store has been restored".
+**How it showed.** An independent review restarted the whole store while a host was silent. `ferry vm start` was refused, rightly, but with "the store has been restored".
 
 **Cause.** A host must report again after either event, and the messages named only one of them.
 
@@ -12,4 +12,4 @@
 
 **Test.** `TestARefusalAfterARestartDoesNotSayThatTheStoreWasRestored`.
 
-**Review.** An independent tester saw the new words on real processes. They are also given after a wipe.
+**Review.** An independent review saw the new words on real processes. They are also given after a wipe.

@@ -18,4 +18,4 @@ In the first version, a leader that was deposed just after the write still answe
 
 **Test.** `TestSettingsThatAreChangedBetweenTwoWipesOutlastTheirHost`.
 
-**Review.** An independent tester repeated the case on real processes, with a policy, a revoked virtual IP and a deletion between two wipes. The controllers put the VM back with both changes.
+**Review.** An independent review repeated the case on real processes, with a policy, a revoked virtual IP and a deletion between two wipes. The controllers put the VM back with both changes.

@@ -63,7 +63,7 @@ the writes, by one read through the page cache, which the client holds back unti
 - *It dies after small reads of 500 different blocks have failed in one move.* QEMU may be about to write what it did not read (`disk/unread.go`), and the list that the next keeper inherits is full. That keeper ends the guest.
 - *It dies between two wills:* as it releases its copy or resumes a released one, as an agent connects, or as a guest first runs. Each lasts as long as one step of the keeper's, and a resume as long as the hypervisor takes.
 
-An independent tester killed the agent of 31 stand-ins on four cores, and then a keeper. The guest was lost after gaps of 5 and 20 ms, and lived after 50 to 500 ms. Twenty-five quick restarts of the agent, and killing every deputy five times and then
+An independent review killed the agent of 31 stand-ins on four cores, and then a keeper. The guest was lost after gaps of 5 and 20 ms, and lived after 50 to 500 ms. Twenty-five quick restarts of the agent, and killing every deputy five times and then
 every keeper, lost no guest and left no second keeper or stray deputy. While the deputies started, no ping was lost, and the slowest took 14 ms.
 
 **A standing deputy was tried, and dropped.** The audit lost guests when it froze an agent, killed a keeper, and then killed the agent. So each keeper was given a deputy at all times, which shared the agent's locker, and

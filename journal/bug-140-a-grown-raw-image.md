@@ -14,4 +14,4 @@ By reading, a block device would have taken such writes, and the guest would hav
 
 **Test.** `TestAGuestIsShownAGrownImageOnlyByACopyThatCanServeIt`.
 
-**Checked.** An independent tester also grew a loop device, and files of odd sizes, through two aborted moves and a completed one. The guest saw the new size only after that, and could always write its last sector.
+**Checked.** An independent review also grew a loop device, and files of odd sizes, through two aborted moves and a completed one. The guest saw the new size only after that, and could always write its last sector.

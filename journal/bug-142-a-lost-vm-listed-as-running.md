@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester found it on real processes, 3 times of 3. After a refused `ferry vm create`, a lost VM was listed as `running` until its host's next poll.
+**How it showed.** An independent review found it on real processes, 3 times of 3. After a refused `ferry vm create`, a lost VM was listed as `running` until its host's next poll.
 With several commands at once, `ferry vm create` and `ferry recover --boot` exited 0 and said that it ran.
 
 **Cause.** Any command that might boot a VM, and any change of its record, put its host's report out of date. A VM with no current report was taken to run.
@@ -13,4 +13,4 @@ With several commands at once, `ferry vm create` and `ferry recover --boot` exit
 
 **Test.** `TestALostVMIsNotCalledRunningAfterAChangeThatBootsNothing`.
 
-Another tester checked that the test of the inventory fails without the fix.
+Another review checked that the test of the inventory fails without the fix.

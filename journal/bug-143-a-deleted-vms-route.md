@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester restored a backup with a VM that had since been deleted, and whose IP address or MAC had gone to another. After a drain of the deleted VM's host, or a `ferry vm stop` of it,
+**How it showed.** An independent review restored a backup with a VM that had since been deleted, and whose IP address or MAC had gone to another. After a drain of the deleted VM's host, or a `ferry vm stop` of it,
 the other VM was listed as `running` and answered no more.
 
 **Cause.** A restored record changes no route. Both commands renewed it, and the reflectors then announced it. [Bug 12](bug-12-restored-settings.md) had guarded only boots.
@@ -11,6 +11,6 @@ the other VM was listed as `running` and answered no more.
 
 **Cost.** One pass over the records for each stopped VM that a drain or a return gives to another host. A dry run still says that such a VM would be given away.
 
-**Test.** `TestADeletedVMsRecordIsNotRenewedWithTheAddressOfOneThatRuns`. The tester's three cases were repeated on real processes, and the running VM answered throughout.
+**Test.** `TestADeletedVMsRecordIsNotRenewedWithTheAddressOfOneThatRuns`. The review's three cases were repeated on real processes, and the running VM answered throughout.
 
-Another tester repeated the case of the drain with the same IP address, and the running VM answered throughout. The test fails without the fix.
+Another review repeated the case of the drain with the same IP address, and the running VM answered throughout. The test fails without the fix.

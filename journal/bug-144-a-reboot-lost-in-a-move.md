@@ -2,7 +2,7 @@
 
 **State:** fixed, unless the guest runs a guest agent after its move. That case is open after three attempts.
 
-**How it showed.** An independent tester found it, with no fault. `virsh reboot` exited 0, and the domain was moved while its guest was shutting down. It powered off on its new host, and stayed `stopped`.
+**How it showed.** An independent review found it, with no fault. `virsh reboot` exited 0, and the domain was moved while its guest was shutting down. It powered off on its new host, and stayed `stopped`.
 
 **Cause.** Without a guest agent, that command only presses the power button. The source's libvirt notes that it must reset the guest once that has powered off, and no migration carries the note. `virsh migrate` loses it too, but Ferry moves domains unattended.
 
@@ -28,6 +28,6 @@ A reboot that Ferry finishes starts a new QEMU, which lacks changes that were ma
 
 **Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly` and the other tests of `test/libvirtslowreboot_test.go` show the rest. `domain.TestAGuestAgentCostsNoGuestItsReboot` is marked.
 
-**Checked.** An independent tester read the first fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.
+**Checked.** An independent review read the first fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.
 
 **Runs.** Its new lab test failed without the fix, and passed three runs with it.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester cut the reflectors off from the store, and drained a rack, which was rightly not called safe. After `ferry vm reboot` of the moved VM it was. With the rack off, that VM answered nobody. That happened 3 times of 3.
+**How it showed.** An independent review cut the reflectors off from the store, and drained a rack, which was rightly not called safe. After `ferry vm reboot` of the moved VM it was. With the rack off, that VM answered nobody. That happened 3 times of 3.
 
 **Cause.** The check asks the reflectors to confirm the route of each VM whose record has a move, and a fresh boot erases that move. The reflectors then vouched for their own old table.
 
@@ -12,4 +12,4 @@
 
 **Test.** `TestARackIsNotSafeWhileRoutesLeadThereThoughItsVMHasBeenRebooted`.
 
-Another tester repeated the case, and the rack was not called safe. It still became safe beside rebooted VMs that were lost, on a dead host or on a readdressed one, after a restart, a wipe or a restore of the store, and with agents of release 0.1. The test fails without the fix.
+Another review repeated the case, and the rack was not called safe. It still became safe beside rebooted VMs that were lost, on a dead host or on a readdressed one, after a restart, a wipe or a restore of the store, and with agents of release 0.1. The test fails without the fix.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester deleted a VM after a backup, gave its address to a new VM as a virtual IP, and restored the backup. The old VM could be started, and took that address's traffic. `ferry audit` found nothing.
+**How it showed.** An independent review deleted a VM after a backup, gave its address to a new VM as a virtual IP, and restored the backup. The old VM could be started, and took that address's traffic. `ferry audit` found nothing.
 The same went for an old VM's virtual IP that had become a new VM's own address.
 
 **Cause.** The check of [bug 12](bug-12-restored-settings.md), and the audit, compared only VMs' own addresses.
@@ -13,4 +13,4 @@ The same went for an old VM's virtual IP that had become a new VM's own address.
 
 **Test.** `TestNoVMBootsIfOneThatRunsHasItsAddressAsAVirtualIPOrTheReverse`.
 
-Another tester repeated the case. Both starts were refused, and the audit named both pairs. VMs of release 0.1 that share a virtual IP still reboot, and pass the audit. The test fails without the fix.
+Another review repeated the case. Both starts were refused, and the audit named both pairs. VMs of release 0.1 that share a virtual IP still reboot, and pass the audit. The test fails without the fix.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester found it, with no fault. A guest powered off during its copy, after `virsh reboot` or under `<on_poweroff>restart</on_poweroff>`, or it panicked under `<on_crash>restart</on_crash>`.
+**How it showed.** An independent review found it, with no fault. A guest powered off during its copy, after `virsh reboot` or under `<on_poweroff>restart</on_poweroff>`, or it panicked under `<on_crash>restart</on_crash>`.
 The domain was then left suspended, so that its drain was stuck, or libvirt killed it 30 s later.
 
 **Cause.** QEMU stops such a guest, and the keeper took every stop in mid-copy for an operator's `virsh suspend`. So it suspended the guest that libvirt had just restarted. It also aborted only at the next pass.
@@ -30,5 +30,5 @@ powered off during the job, and that libvirt owed it a restart. The guest loses 
 
 **Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved` and `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPowersOffUnheardInMidCopyIsRestarted` and `TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted` show the two last parts.
 
-**Checked.** An independent tester let the frozen keeper go on once QEMU had come to its pause. The keeper aborted, libvirt killed QEMU all the same, and the move ended as `lost`. After `virsh start`, Ferry took the domain back and moved it.
-The tester saw no small way to end libvirt's wait either.
+**Checked.** An independent review let the frozen keeper go on once QEMU had come to its pause. The keeper aborted, libvirt killed QEMU all the same, and the move ended as `lost`. After `virsh start`, Ferry took the domain back and moved it.
+The review saw no small way to end libvirt's wait either.

@@ -52,7 +52,7 @@ A drain of 24 stand-ins of 72 to 200 MiB, with the default policy, was played on
 | the whole attempt | 8 | drained in 36 s | 17 | 53 | 25 ms |
 | abort, and never drop the check | 8 | **not drained** in its 60 s | 19 of 23 | 34 | 26 ms |
 
-**Why half of it was undone.** An independent tester played the attempt and its parent in turn, on the same cores of a busy machine. A host that slows the first reading slows the pause's too. So the attempt
+**Why half of it was undone.** An independent review played the attempt and its parent in turn, on the same cores of a busy machine. A host that slows the first reading slows the pause's too. So the attempt
 paused VMs three to six times for half of their `max_silence`, and then often moved them unchecked after all.
 
 | What was played | Rule | Pauses called off | Moves that dropped the check | Result of each run |
@@ -67,7 +67,7 @@ paused VMs three to six times for half of their `max_silence`, and then often mo
 | | the whole attempt | 37 | 8 of 8 | 71 s; 24 s |
 
 On four cores that guest had no pause called off by either rule. Every rule had some silences over `max_silence` on cores this crowded, so those counts decide nothing. But tenants would meet the extra pauses in every busy drain, and a missed write has never been seen.
-The tester also replaced agents of 4cce483 under 1,000 pings a second, and went back and forth: the new table cost no packet, and the host was then drained.
+The review also replaced agents of 4cce483 under 1,000 pings a second, and went back and forth: the new table cost no packet, and the host was then drained.
 A stand-in of 3 GiB with a `max_silence` of 4 s and 30,000 requests a second had three pauses of up to 240 ms called off for its frames, moved unchecked, and lost none.
 
 **What is left.** The proof does not cover these cases, in which a missed write is still committed, and found just afterwards.

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** Two independent testers removed a running guest's kernel or initrd, touched its base image, or replaced its image with a copy. `ferry vm reboot` shut the guest down, failed to boot it, and left it stopped.
+**How it showed.** Two independent reviews removed a running guest's kernel or initrd, touched its base image, or replaced its image with a copy. `ferry vm reboot` shut the guest down, failed to boot it, and left it stopped.
 With a replaced image, the guest's own disk went with its QEMU, which held the only copy.
 
 **Cause.** Before it stopped a guest, a reboot asked only whether the disk was another VM's. It never asked the host whether it would boot the VM.
@@ -13,4 +13,4 @@ With a replaced image, the guest's own disk went with its QEMU, which held the o
 
 **Test.** `TestARebootLeavesAVMRunningThatItsHostWouldNotBoot`.
 
-**Checked.** An independent tester repeated the cases of a removed initrd and a replaced image, which were refused. No ordinary reboot was: of raw, qcow2, overlaid, linked and grown disks, of a group, after a move or an agent's restart, or on a cordoned host.
+**Checked.** An independent review repeated the cases of a removed initrd and a replaced image, which were refused. No ordinary reboot was: of raw, qcow2, overlaid, linked and grown disks, of a group, after a move or an agent's restart, or on a cordoned host.

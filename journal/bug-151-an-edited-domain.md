@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester isolated the port of an interface that was on a tenant's network, and started the domain again. It ran with no network, and was listed as `stopped`. The audit was clean, and `ferry vm delete` said that it was deleted.
+**How it showed.** An independent review isolated the port of an interface that was on a tenant's network, and started the domain again. It ran with no network, and was listed as `stopped`. The audit was clean, and `ferry vm delete` said that it was deleted.
 After a release it still had no network.
 
 **Cause.** Ferry could not take the domain back, and said so only in its log. The list, the audit and the deletion went by the record.
@@ -14,5 +14,5 @@ A release is refused while such a domain runs with an interface that only libvir
 
 **Test.** `TestADomainThatStartsWithAnEditedInterfaceDoesNotPassForStopped`.
 
-**Checked.** An independent tester removed one of two joined interfaces, and started the domain again. It was listed as `unplugged`, the audit named it, and a release gave the other interface back to its bridge.
+**Checked.** An independent review removed one of two joined interfaces, and started the domain again. It was listed as `unplugged`, the audit named it, and a release gave the other interface back to its bridge.
 With an isolated port the release was refused. By reading, a domain that is started with `--paused` is still listed as `stopped` until it is resumed.

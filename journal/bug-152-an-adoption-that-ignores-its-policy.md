@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester adopted a domain again with another policy, a group and an IPv6 address. The command exited 0, and changed none of them.
+**How it showed.** An independent review adopted a domain again with another policy, a group and an IPv6 address. The command exited 0, and changed none of them.
 
 **Cause.** The check that tells a repetition from a new request compared only tenants and IPv4 addresses.
 
@@ -12,4 +12,4 @@
 
 **Test.** `TestARepeatedAdoptionIgnoresNothingThatItIsAskedFor`.
 
-**Checked.** An independent tester read the fix, ran its test 20 times under the race detector, and found no flaw.
+**Checked.** An independent review read the fix, ran its test 20 times under the race detector, and found no flaw.

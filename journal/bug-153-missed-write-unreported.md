@@ -10,7 +10,7 @@ The source made its check when it was back, but only its log and its metric told
 **A first fix.** The destination's mark says that the copy is damaged, its status shows that, and the leader appends the event `vm.damaged`. The command says for which VMs no check was reported.
 Waiting for the source was considered and not tried: it may never come back, so any limit would leave the same gap, and would delay every drain whose source has died.
 
-An independent tester repeated the audit's three cases. Each gave one `vm.damaged`, and still exit code 0, and the job's history was never corrected.
+An independent review repeated the audit's three cases. Each gave one `vm.damaged`, and still exit code 0, and the job's history was never corrected.
 
 **The second fix** stops reading a missing result as a good one. Each moved VM's task stores `memory_check`.
 

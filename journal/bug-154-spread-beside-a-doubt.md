@@ -13,5 +13,5 @@ A move that is ready is cancelled, and none begins. The task's reason names the 
 
 **Tests.** `TestNoVMIsMovedWhileAnotherOfItsSpreadGroupIsInDoubt` and `TestAVMThatIsLeftPausedHoldsUpItsGroup`.
 
-**Checked.** An independent tester repeated the audit's eight cases, and saw no overlap. Drains of a spread pair finished when the destination's agent was killed for 13 s at each phase, and also with a new leader, a restarted source, a wiped store or prepared copies during the doubt.
+**Checked.** An independent review repeated the audit's eight cases, and saw no overlap. Drains of a spread pair finished when the destination's agent was killed for 13 s at each phase, and also with a new leader, a restarted source, a wiped store or prepared copies during the doubt.
 If the destination's copy dies at the commit, only `ferry recover` ends the doubt. Until then the group's other VMs stay too, where before they would have left. With it, the same drain finished.

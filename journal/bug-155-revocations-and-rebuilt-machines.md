@@ -2,7 +2,7 @@
 
 **State:** open in one case, which has a marked test: the first operator, no backup, and a rebuild within a week of `ferry init`.
 
-**How it showed.** An independent tester made a backup, revoked an operator and two hosts, and rebuilt all control machines from `cluster/` and that backup. The revoked operator then stopped a VM, and a revoked host was given one.
+**How it showed.** An independent review made a backup, revoked an operator and two hosts, and rebuilt all control machines from `cluster/` and that backup. The revoked operator then stopped a VM, and a revoked host was given one.
 A host that joined again got a certificate which the other hosts refused.
 
 **Cause.** Only controllers write revocations back ([bug 32](bug-32-forgotten-revocations.md)), and they had lost theirs. Every host still had them, but a host's word must revoke nobody.
@@ -43,4 +43,4 @@ The command cannot take that step by itself, because the guide has `cluster/` lo
 **Tests.** `TestARevocationOutlastsEveryControlMachine` and `TestAHostCannotRevokeByItsList`. `TestARevocationHoldsBeforeAnyHostHasReportedToRebuiltMachines`, `TestARevocationThatNoHostHasStoredIsNotConfirmed` and `TestTheHostsKeepARevocationForEachHostOfTheLargestFleet`.
 The first of those used to give the thief a certificate that was signed after the rebuild, which takes the authority's key. It now gives him an older one.
 
-**Review.** Another independent tester repeated the case on real processes. The revoked operator and host were refused, and a VM moved to the host that had joined again.
+**Review.** Another independent review repeated the case on real processes. The revoked operator and host were refused, and a VM moved to the host that had joined again.

@@ -12,4 +12,4 @@
 
 **Test.** `TestADeadlineIncludesTheWaitForAForgottenVM` plays three of the seeds, each of which fails without the fix. A change to the controller may lead them elsewhere.
 
-**Review.** An independent tester found that the test fails without the fix. It has not been shown on real processes.
+**Review.** An independent review found that the test fails without the fix. It has not been shown on real processes.

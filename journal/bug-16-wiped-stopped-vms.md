@@ -53,15 +53,15 @@ Two interims merge into all their names and the later of those deletions. A mark
 
 The interim ends when the ledger is whole, and the registers follow within half a second. It also ends beyond 5,000 VMs, so that the census fits its document. A second loss in that half second, or after that many deletions,
 still puts nothing back. A VM that a partly refused `ferry vm delete` has named counts as deleted.
-An independent tester repeated this part on real processes, with three losses in a row: wipes, restores, and wipes between which the leader lost its disk while the other controller was away. The dead host's VM came back each time, and the deleted one never.
+An independent review repeated this part on real processes, with three losses in a row: wipes, restores, and wipes between which the leader lost its disk while the other controller was away. The dead host's VM came back each time, and the deleted one never.
 A controller that had also missed a deletion from the whole ledger put back nothing.
 
-An independent tester found a second case on real processes, which is fixed. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
+An independent review found a second case on real processes, which is fixed. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
 while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returned, it put the VM back, stopped. A higher sequence would also lock out a newer VM with that MAC.
 So such a tombstone now has a serial that covers every earlier permit, and the store lets no host put back a stopped VM of that name under one (`TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost`). A copy that still runs can claim its record as before.
 Both cases were then repeated on real processes, also with one more wipe before the host returned, and the VM stayed deleted. That host's other VM came back, as did a new VM with the deleted one's name and MAC.
 
-That tester found no other flaw with a frozen keeper, a dead agent, a false fence, a VM in doubt, audits before the fence, or a random mix of lost hosts, lost controllers' disks, wipes and restores.
+That review found no other flaw with a frozen keeper, a dead agent, a false fence, a VM in doubt, audits before the fence, or a random mix of lost hosts, lost controllers' disks, wipes and restores.
 
 **A rotation of the authority** was suspected, by reading, of leaving the old signature in a host's record of a VM that does not run. It does not, since the last step restarts each agent, which then reads those records again
 (`TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature`). A restore across a rotation did, which is [bug 102](bug-102-a-restore-across-a-rotation.md). By reading, a host that was off from before a rotation until after a wipe is refused, and its VMs then depend on the registers.

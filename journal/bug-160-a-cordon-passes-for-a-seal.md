@@ -13,5 +13,5 @@
 **Test.** `TestACordonDoesNotPassForTheSealOfADrain`, and the two seeds. It has not been shown on real processes.
 The tests of `jobs/job` had closed a drain's host with a bare cordon. They now give it the drain's own hold, and make the same checks.
 
-**Review.** An independent tester cordoned and drained a real rack while a move to it was under way. The drain finished, and no VM came after `safe` or after `ferry uncordon`; but that move had ended by then.
+**Review.** An independent review cordoned and drained a real rack while a move to it was under way. The drain finished, and no VM came after `safe` or after `ferry uncordon`; but that move had ended by then.
 The test fails without either half of the fix. The older tests' hosts now have their drain's hold, and no assertion has changed.

@@ -13,4 +13,4 @@ No VM came there, since the leader remembered the hold. But the hold would have 
 
 **Test.** `TestAHostIsNotSafeToPowerOffUntilAWipedStoreHasItsHoldAgain`.
 
-**Review.** An independent tester found that the test fails without the fix. On real processes, a drained rack was still called safe after a wipe while one of its hosts had no direct way to the store. The bug itself was not shown there.
+**Review.** An independent review found that the test fails without the fix. On real processes, a drained rack was still called safe after a wipe while one of its hosts had no direct way to the store. The bug itself was not shown there.

@@ -55,7 +55,7 @@ An independent review read the new questions to QEMU for a stop of Ferry's own t
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
 
-**An independent tester** suspended a guest behind a frozen keeper, and let QEMU send the rest. The suspend held when the keeper alone or libvirtd alone was killed, but for the moment in which libvirt runs the guest.
+**An independent review** suspended a guest behind a frozen keeper, and let QEMU send the rest. The suspend held when the keeper alone or libvirtd alone was killed, but for the moment in which libvirt runs the guest.
 When both were killed it was undone, as is said above, and now without waiting for the next libvirtd.
 
 **Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning`, `TestASuspendedDomainStaysSuspended`, `TestASuspendOutlastsTheDeathOfTheKeeperOrOfLibvirt`,

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester ran `virsh destroy` and `virsh start` just after a move had opened libvirt's job. The drain ended `partial`, and said that the destination's storage does not share locks.
+**How it showed.** An independent review ran `virsh destroy` and `virsh start` just after a move had opened libvirt's job. The drain ended `partial`, and said that the destination's storage does not share locks.
 
 **Cause.** The destination looks for the lock that the source's QEMU holds on each disk, and calls its absence a lasting obstacle. That QEMU had ended.
 

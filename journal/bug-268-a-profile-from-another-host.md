@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester prepared a drain of a host with an older agent. The job promised a copy of its domain, and stayed at 0% until its deadline.
+**How it showed.** An independent review prepared a drain of a host with an older agent. The job promised a copy of its domain, and stayed at 0% until its deadline.
 
 **Cause.** By reading: a domain's profile says whether its agent has [the relay](relay.md), and the controller's cache had kept the profile from the domain's last host.
 

@@ -40,8 +40,8 @@ A network disk is still not tested. Only QEMU has its connection, and the monito
 It does so only behind an open gate, once the attempt has failed and can no longer be released, which is where it already ran the guest for a moment for [bug 71](bug-71-a-command-after-libvirtd-restarts.md). It must be able to read `qemu.conf`,
 and find no `lock_manager` there. `TestASentDomainRunsAgainWithoutLibvirtUnlessItHasLeases` and the second half of `TestALibvirtThatFreezesOrDiesInThePauseKeepsNoDomainPaused` show it.
 
-**An independent tester found** that such a guest could be listed as `suspended` for good. The next libvirtd takes it for paused until it has asked QEMU, and sends no event then. A keeper now asks libvirt again each second
-while it takes its guest for suspended: `TestADomainThatRunsAgainWithoutLibvirtIsNotListedAsSuspended`. The tester also killed the source's libvirtd at random moments of 50 moves, and with the keeper while the domain was in doubt, and found no second copy and no lost guest.
+**An independent review found** that such a guest could be listed as `suspended` for good. The next libvirtd takes it for paused until it has asked QEMU, and sends no event then. A keeper now asks libvirt again each second
+while it takes its guest for suspended: `TestADomainThatRunsAgainWithoutLibvirtIsNotListedAsSuspended`. The review also killed the source's libvirtd at random moments of 50 moves, and with the keeper while the domain was in doubt, and found no second copy and no lost guest.
 `ferry recover --resume` reported a failure while libvirtd was away, which was [K23](bug-k23-a-recovery-without-libvirtd.md).
 
 **Fixed on those hosts too: a destination's libvirtd that died after the commit.** We had held that the next libvirtd would kill a guest that was resumed without it. But a commit ends libvirt's job first,

@@ -51,4 +51,4 @@ The first batch after a host has joined waits until all have the new list. If th
 The exploration no longer steps around the second case.
 Those in `cli/rollback_test.go` cover the review's cases. Two of them replace tests that were expected to fail: those wrote the move or the slow permit by hand, so no fix in the controller could have reached them.
 
-An independent tester read the change to a term's first serial, and saw its two tests fail without it. No real clock was stepped.
+An independent review read the change to a term's first serial, and saw its two tests fail without it. No real clock was stepped.

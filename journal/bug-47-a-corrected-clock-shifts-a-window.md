@@ -54,4 +54,4 @@ An independent review read the first part of the fix, and found the simulation's
 A second review found that the wait for two hosts stopped a move which used to finish: one whose source alone the new leader could reach. That is mended (`TestAMoveFinishesUnderANewLeaderThatReachesOnlyItsSource`).
 By reading, the wait does not hold back a libvirt domain that is already being copied, since libvirt may pause that unasked.
 
-An independent tester read the store's part, and saw its tests fail without it. No real clock was stepped.
+An independent review read the store's part, and saw its tests fail without it. No real clock was stepped.

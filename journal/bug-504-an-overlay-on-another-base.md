@@ -4,6 +4,6 @@
 
 **Cause.** A base was compared by its resolved path, and only if it was local. The name in the overlay's header could lead elsewhere on the destination.
 
-**Fix.** The destination follows the names in the headers, and proves what each leads to. It is part of [the one check of a VM's files](bug-503-to-506-the-wrong-file.md), whose entry has the tries and the cost.
+**Fix.** The destination follows the names in the headers, and proves what each leads to. It is part of [the one check of a VM's files](bug-503-a-replaced-base.md), whose entry has the tries and the cost.
 
 **Test.** `TestADomainGoesOnlyWhereItsBasesNameLeadsToTheSameImage` failed without the fix, because the domain had moved.

@@ -4,6 +4,6 @@
 
 **Cause.** Only the source asked who else uses a file.
 
-**Fix.** The destination asks too, at the start and again just before the disks change hands. It is part of [the one check of a VM's files](bug-503-to-506-the-wrong-file.md), whose entry has the tries and the cost.
+**Fix.** The destination asks too, at the start and again just before the disks change hands. It is part of [the one check of a VM's files](bug-503-a-replaced-base.md), whose entry has the tries and the cost.
 
 **Test.** `TestAnotherDomainsDiskNeverBecomesABase` failed without the fix, because the domain had moved.

@@ -21,7 +21,7 @@ That choice had been [turned down as a gain in speed](domain-speed.md), because 
 
 **Cost.** The pause has one call to libvirt less, and one test of each image's locks more. libvirt's time now counts as `resume`, and not as `commit`.
 
-**The first fix lost guests.** An independent tester stopped libvirtd in good order just before Finish. A domain with a shared disk was left in doubt, and one with a local disk lost its memory.
+**The first fix lost guests.** An independent review stopped libvirtd in good order just before Finish. A domain with a shared disk was left in doubt, and one with a local disk lost its memory.
 
 | Cause | Fix |
 | --- | --- |
@@ -33,5 +33,5 @@ That choice had been [turned down as a gain in speed](domain-speed.md), because 
 The exploration of the handover takes the label and the resume as one step, and so does not cover the retraction.
 
 **Tests.** `TestNoCommandInAMoveLosesTheGuestOrAChange`, `TestAGuestGoesBackIfLibvirtEndsItsCommittedCopy` and `TestAnArrivingGuestWaitsForAnImageThatIsLocked`.
-`TestAGuestGoesBackIfLibvirtCannotRunIt` failed without the second fix, and has passed once with it. The tester's case passed 36 moves of 36.
+`TestAGuestGoesBackIfLibvirtCannotRunIt` failed without the second fix, and has passed once with it. The review's case passed 36 moves of 36.
 See also `TestFinishIsUnheardOnlyIfTheDaemonHasNotReadIt` and `TestTheDiskOfAGuestThatNeverRanGoesBackUnlessItsLabelWasShown`.

@@ -17,7 +17,7 @@ A round now waits until the storage of the domain's other images has answered a 
 A stall that begins during a round's few commands still stops the guest. A network disk cannot be asked, since only QEMU reaches it.
 
 A domain that has a network disk now gets the transaction's actions as separate commands, which QEMU 7.2 runs without a drain. That costs four more round trips for each written disk, in each round and in the pause.
-The same goes for a domain with `iotune`, since a drain also let its waiting requests past their limits (bug 868).
+The same goes for a domain with `iotune`, since a drain also let its waiting requests past their limits ([bug 868](bug-868-a-round-lifts-iotune.md)).
 On QEMU 10 that does not help: a round still drains every disk. Which of its commands does so was not found. Nor was a real network disk tried, whose driver may ask its server during `query-named-block-nodes`.
 `TestARoundOfQEMULeavesTheRequestsOfOtherDisksWaiting` failed on QEMU 7.2 without this, and is marked for later versions.
 `TestARoundFirstAsksEveryOtherImageAndDeviceOfQEMU` shows what is asked. No test stalls a device under a guest. The review's script, which stalls a share, passed once.

@@ -27,4 +27,4 @@ Refusing by size in the dry run would refuse an idle domain, whose clean bitmap 
 ## The tests
 
 `TestThinImagesMoveWhateverTheirVirtualSize`, `TestADryRunRefusesFilesThatNoCopyCanHold` and `TestTheBitmapOfALargeDiskIsReadInFewRoundTrips` each failed without its fix.
-The linked base was fixed with [bugs 503 to 506](bug-503-to-506-the-wrong-file.md).
+The linked base was fixed with [bugs 503 to 506](bug-503-a-replaced-base.md).

@@ -1,6 +1,6 @@
 # Bug 700: a job ends before a stopped VM's disks have changed hands
 
-Fixed. The test of [bug 507](bug-507-and-551-a-stopped-move-without-guards.md) found it under load: a return had exited 0, and the domain's home did not have its definition yet.
+Fixed. The test of [bug 507](bug-507-edits-during-a-stopped-move.md) found it under load: a return had exited 0, and the domain's home did not have its definition yet.
 The log of another run showed a drain that ended as `drained` 33 ms before its source's label became `spare`.
 
 A stopped VM's record moves as soon as its copy has `arrived`, and the job looked only at the record. But the VM cannot start until the source has confirmed that.

@@ -1,6 +1,6 @@
 # Bug 762: another domain's stalled share holds up local disks
 
-Fixed. An independent review of local disks found it. [The fix of bug 506](bug-503-to-506-the-wrong-file.md) had caused it.
+Fixed. An independent review of local disks found it. [The fix of bug 506](bug-503-a-replaced-base.md) had caused it.
 
 **How it showed.** A shut-off domain had an image on a share that had stalled. No VM with a base image could arrive on its host, and no stopped guest could leave, even after `virsh undefine`.
 

@@ -1,6 +1,6 @@
 # Bug 763: an overlay on a shared base cannot leave an older host
 
-Fixed. An independent review of local disks found it. [The fix of bug 503](bug-503-to-506-the-wrong-file.md) had caused it.
+Fixed. An independent review of local disks found it. [The fix of bug 503](bug-503-a-replaced-base.md) had caused it.
 
 **How it showed.** A guest's local overlay had a base on shared storage, and its host ran 8d6a4501. The dry run passed, and the drain repeated the copy until its deadline.
 

@@ -25,4 +25,4 @@ Members' reports and `kept.json` have two new fields. A restore that an earlier 
 **The tests.** With real members, `TestARestoreHoldsThoughTheClockIsBehindAnEarlierOne`, which also brings back an old copy of an earlier restore, and `TestARestoreOnANewMachineWithASlowClockIsNotIgnored`.
 In the roster, `TestNoRestoreIsPassedOverInSilence` and `TestARestoreThatTheStoreNeverSawIsNeitherUsedNorDropped`.
 
-An independent tester tried real members, with true clocks: one backup on all three, two different ones, two restores on one member, an old copy of a restored disk, and members of the earlier release. Each ended as described.
+An independent review tried real members, with true clocks: one backup on all three, two different ones, two restores on one member, an old copy of a restored disk, and members of the earlier release. Each ended as described.

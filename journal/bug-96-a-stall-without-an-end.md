@@ -20,4 +20,4 @@ A timer in the kernel was considered. Only the hypervisor could own one that sig
 
 **Tests.** `TestAStallEndsWithoutItsKeeper`, `TestAGuardThatActsLateRunsNoPausedStandinOrQEMU`, `TestAGuardEndsWithItsThrottle` and `TestAGuestIsNotToldOfAStallThatItsAgentHasEnded` in `internal/vm/keeper`.
 
-An independent tester played `limits-slowdown` once more on the fix, and it passed, stopped keeper included. `TestAStallEndsWithoutItsKeeper` failed with the guard taken out, and passed 45 times under the race detector on crowded cores. A throttled QEMU was not tried.
+An independent review played `limits-slowdown` once more on the fix, and it passed, stopped keeper included. `TestAStallEndsWithoutItsKeeper` failed with the guard taken out, and passed 45 times under the race detector on crowded cores. A throttled QEMU was not tried.

@@ -20,6 +20,6 @@ A subscription now also ends when a read fails. By reading, the review found no 
 
 **The cost.** An attempt that is given up as it subscribes can take 2 s longer to end, if libvirtd is stuck.
 
-**An independent tester** saw the last two tests fail without their fixes, and pass 20 times with them on a busy machine.
+**An independent review** saw the last two tests fail without their fixes, and pass 20 times with them on a busy machine.
 
 **Tests.** `TestAHangUpMakesNoCall`, `TestAHangUpWaitsForASubscription`, `TestAKeeperEndsOnlyOnceLibvirtHasAnsweredItsSubscription` and `TestASubscriptionEndsWithADaemonThatDiesAsItAnswers`.

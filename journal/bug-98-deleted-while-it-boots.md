@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** An independent tester gave `ferry vm delete` 40 to 200 ms after `ferry vm start`, with no fault. In 7 runs of 8 both exited 0, and the guest ran on without a record. The same `ferry vm create` then booted a second copy.
+**How it showed.** An independent review gave `ferry vm delete` 40 to 200 ms after `ferry vm start`, with no fault. In 7 runs of 8 both exited 0, and the guest ran on without a record. The same `ferry vm create` then booted a second copy.
 
 **Cause.** The host took "no copy" for proof, although it was launching one. And nothing kept a boot from reading the record between the host's answer and the deletion.
 
@@ -12,4 +12,4 @@
 
 **Tests.** `agent.TestADeletionStopsACopyThatIsStillBeingLaunched` and `cli.TestNoLateBootOutlastsADeletion`.
 
-An independent tester repeated the case 16 times, and no VM ran on. Beside it lay [bug 126](bug-126-a-late-stop.md) and [bug 127](bug-127-a-stray-passes-for-a-new-vm.md).
+An independent review repeated the case 16 times, and no VM ran on. Beside it lay [bug 126](bug-126-a-late-stop.md) and [bug 127](bug-127-a-stray-passes-for-a-new-vm.md).

@@ -24,8 +24,8 @@ Seven of the seeds, with at least one from each row, were played again at b24a3e
 | 632, 6738 | **A VM came to a rack whose maintenance had said `safe`.** A move to the rack was waiting, and the rack was cordoned and drained. `ferry uncordon` then let the move in. | A drain's hold lets an earlier order's VM in. `isOpen` takes the cordon for proof that none can come, but a cordon can be lifted while the maintenance goes on. Since fixed, as [bug 160](bug-160-a-cordon-passes-for-a-seal.md). |
 | 909, 1903, 2115, 5449, 8878, 9267 | **A move's deadline ended as much as about 5 s late,** after the store had begun again. | `SubmitJob` waits for the hosts to report a VM that the store has forgotten, and the deadline counted from the end of that wait. Fixed since, as [bug 159](bug-159-a-deadline-that-starts-late.md): all six seeds pass. |
 | 1685 | Just after a wipe, `ferry host check` called a host safe whose record was open. | The check took a host that the store had forgotten for closed. That is [bug 161](bug-161-safe-before-the-hold-is-back.md), which is fixed. |
-| 3017, 4578 | A scheduled drain moved nothing for 8 s of its window. In both, the store had begun again, and a host had lied about its incarnation. | The rule was wrong. The liar had never reported, and a controller had restarted, so each VM might have been running there. The job said so, and [the threat model](../docs/threat-model.md#root-on-a-host) allows that wait. The rule now excuses this case alone. An independent tester found it looser than before by just that case, which came up once in seeds 3000 to 3099. The threat model of release 0.1 did not yet name that wait; it came with [bug 34](bug-34-unproven-moves.md). |
-| 9420 | Just after a change of leader, a plain drain was accepted without `--now` beside a schedule. The store had been restored. | The rule was wrong. The new leader put back a hold that the restore had lost, so the drain finished a maintenance that had begun, which needs no `--now`. The rule dated that hold from its return, after the order. It now goes by when the hold was first recorded, and the seed passes. An independent tester took out the need for `--now`: the old rule and the new caught that in the same 28 of 120 seeds. |
+| 3017, 4578 | A scheduled drain moved nothing for 8 s of its window. In both, the store had begun again, and a host had lied about its incarnation. | The rule was wrong. The liar had never reported, and a controller had restarted, so each VM might have been running there. The job said so, and [the threat model](../docs/threat-model.md#root-on-a-host) allows that wait. The rule now excuses this case alone. An independent review found it looser than before by just that case, which came up once in seeds 3000 to 3099. The threat model of release 0.1 did not yet name that wait; it came with [bug 34](bug-34-unproven-moves.md). |
+| 9420 | Just after a change of leader, a plain drain was accepted without `--now` beside a schedule. The store had been restored. | The rule was wrong. The new leader put back a hold that the restore had lost, so the drain finished a maintenance that had begun, which needs no `--now`. The rule dated that hold from its return, after the order. It now goes by when the hold was first recorded, and the seed passes. An independent review took out the need for `--now`: the old rule and the new caught that in the same 28 of 120 seeds. |
 
 ## The soak
 

@@ -10,11 +10,11 @@ Two independent reviews of 8d6a4501 listed leads that they had no time for. Each
 | A `prepare` that exits with 255 is retried until the deadline. | [783](bug-783-a-hook-exits-with-255.md) |
 | A move reorders mixed text in `<metadata>`. | [784](bug-784-reordered-metadata.md) |
 | A move drops comments in `<metadata>`. | [854](bug-854-comments-in-metadata.md) |
-| A `check` that exits with 75 refuses the whole job, and `leave` has an empty `FERRY_MOVE`. | [940 and 941](bug-940-a-hook-that-says-try-again.md) |
+| A `check` that exits with 75 refuses the whole job, and `leave` has an empty `FERRY_MOVE`. | [940](bug-940-a-hook-that-says-try-again.md) and [941](bug-941-a-leave-without-an-id.md) |
 
-## Reproduced, and open
+## Reproduced, and fixed later
 
-None loses a VM or its data.
+These became bugs [880](bug-880-a-restore-undoes-growth.md) and [881](bug-881-a-member-that-rejoins.md).
 
 | Lead | What the trial showed | A fix to try |
 | --- | --- | --- |

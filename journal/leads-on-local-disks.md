@@ -13,7 +13,7 @@ Both were played before and after the fix. The first try at the second allocated
 The allocation now comes before the disk is read back. Its cost is the room, which the plan had always counted.
 
 A [pool's volume](bug-860-a-pools-volume.md) and a [disk that only the next boot has](bug-861-a-disk-of-the-next-boot.md) were refused too, and have entries of their own.
-A round's drain did let a guest exceed its `iotune` limits. That is bug 868, which is fixed on QEMU 7.2, and [open on QEMU 10](bug-547-a-stall-before-the-pause.md).
+A round's drain did let a guest exceed its `iotune` limits. That is [bug 868](bug-868-a-round-lifts-iotune.md).
 
 ## Reproduced and left
 
@@ -25,7 +25,7 @@ Setting it aside was considered. But the source cannot tell it from a template, 
 | Lead | Why it no longer holds |
 | --- | --- |
 | An empty qcow2 image of 9 TiB cannot move. | Played: it moves, since [bug 558](bug-558-disks-that-pass-a-dry-run.md). |
-| `Adopt` accepts any shared base, or one that was replaced. Equal inode numbers pass for one file. A base that the destination has already is not flushed. | Not played. [Bugs 503 to 506](bug-503-to-506-the-wrong-file.md) cover all three. |
+| `Adopt` accepts any shared base, or one that was replaced. Equal inode numbers pass for one file. A base that the destination has already is not flushed. | Not played. [Bugs 503 to 506](bug-503-a-replaced-base.md) cover all three. |
 | A bitmap stays if `EndLog` fails. | `TestALogThatCannotBeEndedIsTriedAgain`. |
 | ACLs are dropped. | Not played. `localdisk/access.go` copies them. |
 | The data file of a stopped domain's backing image is not listed. | By reading, `imageWalk.add` lists it for every layer. |

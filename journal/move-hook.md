@@ -31,7 +31,7 @@ So `flock` and `timeout` hold the lock and the limit, and outlast the agent.
 
 **The dry run** may not attach anything, and would miss all that `prepare` provides. Skipping its checks on hosts with a hook would hide real obstacles. So `check` names what will be provided.
 
-## What an independent tester found
+## What an independent review found
 
 Both were in code that was never released, and the example's test now covers them.
 

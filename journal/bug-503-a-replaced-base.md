@@ -1,13 +1,12 @@
-# Bugs 503 to 506: a moved VM opens the wrong file
+# Bug 503: a guest resumes on another base image
 
-Fixed. Independent reviews of local disks found all four, with no fault, and each drain exited 0.
+Fixed. An independent review of local disks found it, with no fault.
 
-| Bug | How it showed | Cause |
-| --- | --- | --- |
-| 503 | A guest resumed on a base image that had been replaced on the destination while the drain was prepared. | The base was compared once, at the start. `prove` checked nothing of a copied disk. |
-| 504 | A stopped domain's overlay landed on another base, or on none. | A base was compared by its resolved path, and only if it was local. The name in the overlay's header could lead elsewhere on the destination. |
-| 505 | A stopped domain arrived on a block device with somebody else's data. | Files that were not copied were compared by names that could both be empty. |
-| 506 | Another domain's writable disk became a clone's base. | Only the source asked who else uses a file. |
+**How it showed.** A guest resumed on a base image that had been replaced on the destination while the drain was prepared. The drain exited 0.
+
+**Cause.** The base was compared once, at the start. `prove` checked nothing of a copied disk.
+
+One check of a VM's files fixes this, and bugs [504](bug-504-an-overlay-on-another-base.md), [505](bug-505-somebody-elses-block-device.md) and [506](bug-506-a-writable-disk-as-a-base.md).
 
 ## The fix
 
@@ -26,8 +25,8 @@ And it passed a base of the right size with other bytes. Reading whole images wo
 - Each arrival with a base image lists the destination's domains twice. If libvirt is installed there and does not answer, the host is refused.
 - A domain whose next boot names a device without a WWID no longer moves, even if it does not have that device open.
 - A dry run makes two calls for each offer of a stopped VM, and gives them 15 s in all. Two images that differ only in the middle pass it, and the drain then refuses them.
-- A guest whose local disk has a shared base needs an upgraded agent on its source.
+- A guest whose local disk has a shared base needed an upgraded agent on its source, which was [bug 763](bug-763-a-shared-base-in-an-upgrade.md).
 
-## The tests
+## The test
 
-`test/localdisksbases_test.go` has one test for each bug. Each failed without the fix, in one run, because the VM had moved.
+`TestAGuestNeverResumesOnABaseThatWasReplacedAfterItsCopy` failed without the fix, in one run, because the VM had moved.
