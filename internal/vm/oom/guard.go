@@ -111,7 +111,7 @@ func (g *Guard) start(ctx context.Context, m Memory) (*exec.Cmd, error) {
 	}
 	cmd := hypervisor.Self(guardName, m.VM)
 	cmd.Args = append(cmd.Args, strconv.FormatInt(int64(m.Size), 10))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "GOGC=off", "GOMEMLIMIT=off") // see watch.go
 	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
 	cmd.ExtraFiles = []*os.File{m.File, g.token, guardsEnd}
 	return cmd, cores.Start(cmd)
@@ -220,10 +220,4 @@ func (g *Guard) withToken(use func(fd int) bool) (result bool) {
 		raw.Control(func(fd uintptr) { result = use(int(fd)) })
 	}
 	return result
-}
-
-func takeToken(fd int) bool {
-	var count [8]byte
-	_, err := unix.Read(fd, count[:])
-	return err == nil
 }

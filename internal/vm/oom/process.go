@@ -2,6 +2,7 @@ package oom
 
 import (
 	"os"
+	"os/signal"
 	"strconv"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // A guard has a child, its bait, which never runs, and which the kernel kills first. The guard
 // traces the bait, so the bait stops as it begins to exit. The kernel picks no other victim while
 // the last one still has its address space, for up to two seconds (mm/oom_kill.c), and in that time
-// the guard frees the file. It can get no memory meanwhile, so it must need none.
+// the guard frees the file. It can get no memory meanwhile, so it must need none (watch.go).
 //
 // See journal/bug-690-a-staged-copy-gets-a-vm-killed.md.
 
@@ -65,12 +66,13 @@ func guard(vm, sizeText string) error {
 	free(-1, newBallast(fleet.PageSize), 1)
 
 	ballast := newBallast(min(fleet.Bytes(size)/ballastDivisor, largestBallast))
-	if err := SetScore(bait.Pid, KilledFirst); err != nil {
+	signal.Ignore(unix.SIGCHLD, unix.SIGURG) // a handler's stack may need a new page
+	score, err := unix.Open(scorePath(bait.Pid), unix.O_WRONLY, 0)
+	if err != nil {
 		return err
 	}
-	awaitStop(bait.Pid)
-	if takeToken(tokenFd) {
-		free(fileFd, ballast, size)
+	if errno := watch(bait.Pid, score, []byte(strconv.Itoa(KilledFirst)), ballast, size); errno != 0 {
+		return errno
 	}
 	return nil
 }
@@ -103,15 +105,6 @@ func startBait(vm string) (*os.Process, error) {
 	return cmd.Process, unix.PtraceSetOptions(cmd.Process.Pid, unix.PTRACE_O_TRACEEXIT|unix.PTRACE_O_EXITKILL)
 }
 
-// awaitStop returns once the bait has stopped again, or has ended.
-func awaitStop(bait int) {
-	for {
-		if _, err := unix.Wait4(bait, nil, 0, nil); err != unix.EINTR {
-			return
-		}
-	}
-}
-
 // newBallast takes memory that can be given back without a lock. It is nil if there is none.
 func newBallast(size fleet.Bytes) []byte {
 	ballast, _ := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -119,15 +112,4 @@ func newBallast(size fleet.Bytes) []byte {
 	_ = unix.Madvise(ballast, unix.MADV_HUGEPAGE) // only speed depends on it
 	_ = unix.Madvise(ballast, unix.MADV_POPULATE_WRITE)
 	return ballast
-}
-
-// free gives the ballast back first. A write to the file may be waiting for memory, and holds the
-// file's lock until it has some.
-func free(file int, ballast []byte, size int64) {
-	_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
-	var stat unix.Stat_t
-	_ = unix.Fstat(file, &stat) // a domain's cache is a little larger than its memory
-	for at := int64(0); at < max(size, stat.Size); at += int64(freeingPiece) {
-		_ = unix.Fallocate(file, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, int64(freeingPiece)) // fails only for the rehearsal
-	}
 }
