@@ -1,46 +1,96 @@
-# Open finds of the reviews of 8d6a4501, and of its fixes
+# Bugs that are open after the fixes to 8d6a4501
 
-None of these has a marked test yet. [The known issues](../docs/known-issues.md) list those that have one.
-Rank 1 is lost data or a second copy, rank 2 an outage or a wrong answer, and rank 3 any other broken promise.
-Each linked entry says how its bug was seen, if it was. The causes are from reading the code.
+None of these has a marked test. [The known issues](../docs/known-issues.md) have the same rows with their triggers and remedies, and the bugs that do have such a test.
+A label with a K is from an independent review of Ferry's stated limits. "The rest" of a bug is what its fix has left. Unless a linked entry says otherwise, the causes are from reading the code.
 
-## In 8d6a4501 too
+## Lost data, a lost VM or a second copy
 
-| Bug | Rank | What happens | Cause |
-| --- | --- | --- | --- |
-| [the rest of 512](bug-512-a-command-before-the-first-run.md) | 1 | A domain with a local disk loses its memory if its destination's libvirtd stops just after the commit, and its agent, keeper or QEMU dies then too. | Nothing proves that the guest never ran there. |
-| [the rest of 869](bug-800-a-restart-boots-a-replaced-image.md) | 1 | A reboot boots a base without its overlay, if an old definition is made during the shutdown. | Only the check before the shutdown looks for that. |
-| [the rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | 1 | By reading, a host that runs out of memory can still lose a running VM to a staged copy. | The copy has no guard, or other programs take the guard's ballast. |
-| [the rest of 781](bug-781-a-domain-that-runs-the-store.md), or K43 | 2 | A control plane in adopted domains does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
-| [the rest of 547](bug-547-a-stall-before-the-pause.md) | 2 | A stall of a network disk, or one that begins during a round, stops a domain whose local disk is being copied. | QEMU drains every disk in its main loop. |
-| [the rest of 539](bug-539-a-spread-group-boots-together.md) | 2 | By reading, a spread group's next VM can be restarted before the last one's services run. | A boot counts as over 5 s after the guest's first frame. |
-| [the rest of 542](bug-542-a-stopped-vm-cannot-start.md) | 3 | A drain gives a stopped VM to a host that cannot start it, if no host can. | The place must be emptied. |
-| [the rest of 543](bug-543-exclusions-and-cordons.md) | 3 | A VM arrives on its named destination after a drain of that host has begun, and is then moved again. | By design, the order outranks a later drain's hold. |
-| [the rest of 558](bug-558-disks-that-pass-a-dry-run.md) | 3 | A dry run passes a domain's disk of several TiB, whose move then needs a larger `max_silence`. | It does not count the time to read the bitmap. |
-| [the rest of 563](bug-563-a-pause-is-understated.md) | 3 | By reading, a domain's pause is not reported if its keeper or libvirtd is frozen as it begins, and is then killed. | Nobody hears QEMU's event. |
+| Bug | What happens | Cause, and what was tried |
+| --- | --- | --- |
+| [869](bug-800-a-restart-boots-a-replaced-image.md) | A reboot boots a base image without the writes in its overlay. | Only the check before the shutdown looks for that. |
+| [A lead of 870](bug-870-a-discarded-copy-gets-its-name.md) | A running domain with local disks died, once. The cause is not known. | About 40 more kills did not repeat it. |
+| [K14, and the rest of 512](bug-512-a-command-before-the-first-run.md) | A VM with a local disk loses its memory, and must boot again. | Nothing proves that the guest never ran there. [One fix](older-limits-of-disks.md) is left to try. |
+| [The rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | The kernel could kill a running VM in place of an incoming copy. | By reading. The copy has no guard, or other programs take the guard's ballast. |
+| [K6, and the rests of 762 and 961](bug-762-a-neighbours-stalled-share.md) | A linked clone loses its base image. | By reading. Ferry has never read the clone's header. |
+| [The rests of 507, 630 and 730](bug-507-edits-during-a-stopped-move.md) | A domain loses a change of its autostart flag or definition. | By reading. libvirt has no conditional edit, and no way to bar a change of the flag. |
+| [K7, K8 and K9](older-limits-of-disks.md) | A VM loses writes, or boots an old disk, and Ferry does not notice. | Locks bind only those who take them, an overwrite looks like an offline edit, and no client sees `async`. |
+| [K3, and the rest of 902](bug-640-a-false-fence.md) | Two copies of a VM run. | A host that answers nobody looks the same with and without power. |
+| [K4](bug-71-a-command-after-libvirtd-restarts.md) | Two copies of a domain run. | Not tried. libvirt starts a domain without asking Ferry. |
+| [The rest of 14](bug-14-keeper-kills-vm.md) | A guest dies with its keeper process. | A running keeper cannot be changed. |
+| [An old hook](bug-321-an-unseen-snapshot.md) | An evacuated domain could boot an older image after the upgrade. | By reading. The old hook deletes no log of images, and answers Ferry's probe as the new one does. |
+| [The rests of 19, 490 and 800](bug-19-a-domains-disks.md) | A domain could run on another image than its own. | By reading. libvirt opens images by path. |
+| [The rest of 814](bug-814-a-guest-goes-back-after-it-has-run.md) | A domain could go back to its old host's memory after it has run on the new one. | By reading. libvirt goes on if it cannot save its job's phase. |
+| [K12, K13, and the rests of 16 and 156](bug-16-wiped-stopped-vms.md) | Ferry forgets stopped VMs, networks, labels or recent changes, or brings back a deleted VM. | No copy is left. The hosts' signed lists could carry the labels, which was not tried. |
+| [The rests of 4, 34 and 269](bug-04-forgotten-vms.md) | A second copy of a VM runs, or an old local disk boots. | Every machine that answers has the same bytes as after a first installation or a plain restart. |
+| [The rest of 6](bug-06-second-machine.md) | Two machines pass for one host. | Not tried. |
 
-## Caused or left by a fix
+## Wrong answers and wrong actions
 
-Nobody has tried to fix these.
+| Bug | What happens | Cause, and what was tried |
+| --- | --- | --- |
+| [The rest of 164](bug-164-a-setting-hides-domains.md) | A host is called safe to power off while it runs a guest. | Not tried. The agent counts the monitors of libvirt's QEMUs in its own namespaces. |
+| [The rest of 801](bug-801-a-reboot-leaves-a-domain-off.md) | `ferry vm reboot` leaves a domain off. | By reading. The check before the shutdown covers files and room. |
+| [The rest of 539](bug-539-a-spread-group-boots-together.md) | A drain restarts a VM before another of its spread group is serving again. | By reading. Only the tenant could say when its services are ready. |
+| [The rests of 108 and 270](bug-108-a-destroy-in-the-pause.md) | `virsh suspend` or `virsh destroy` succeeds, and the guest runs on at its new host. | libvirt leaves no trace of that suspend, and calls no hook that could refuse either command. |
+| [K26, K27, and the rest of 922](bug-922-profiles-of-a-crowded-host.md) | An estimate is wrong by a factor of two to four, or an accepted drain misses its deadline. | Admission goes by configured rates, and counts no cores. Not tried. |
+| [K25, and the rests of 558 and 805](bug-558-disks-that-pass-a-dry-run.md) | A dry run passes a move that then fails or waits. | The dry run counts no time for a disk's bitmap, and only the source knows which files it sends. Large definitions and ROMs could be checked, which was not tried. |
+| [The rest of 542](bug-542-a-stopped-vm-cannot-start.md) | A drain gives a stopped VM to a host that cannot start it. | The place must be emptied. |
+| [The rests of 276, 380, 423 and 816](bug-276-short-flaps.md) | VMs move to a faulty host. | Not tried. The leader sees only its own polls and failed moves. |
+| [The rest of 390](making-room.md) | A drain is refused although a plan exists. | The search is bounded. A better one was not tried. |
+| [The rest of 94](bug-94-a-refusal-that-does-not-add-up.md) | `ferry trial` is refused for no good reason. | Nine later trials passed. No fix was tried. |
+| [K30, and the rest of 563](bug-563-a-pause-is-understated.md) | A move's report leaves out a pause, or understates how long packets waited. | By reading, nobody hears QEMU's event. K30 was not tried. |
+| [The rest of 218](bug-218-a-damaged-vm-moves-on.md) | A VM with damaged memory is not marked, and can move again. | A source that is cut off cannot be told from one without power. |
+| [The rests of 972 and 976](bug-972-an-evacuation-forgets-a-vm.md) | A repeated evacuation skips a VM, or a returning host keeps a revoked virtual IP. | The next leader does not know what is owed. |
+| [The rests of K22 and 564](bug-564-a-shutdown-on-a-full-disk.md) | A guest that shut down is listed as `lost`. | The keeper's note is missing. |
+| [K28, and the rests of 136 and 149](bug-149-a-vm-on-a-removed-host.md) | A running VM is `unknown`, a VM comes back on a removed host, or `ferry authority check` overlooks a host. | Not tried. For 136, nothing is left to learn of the host from. |
+| [K68](third-parties.md) | FRR goes back to a moved VM's old route. | FRR remembers no sequences. Not tried. |
+| [The backup's lag](bug-852-secrets-in-backups.md) | A controller's automatic backup lacks the last few seconds, not just the last one. | The controller begins a new file for that member's key, after a rest of 3 s. An independent review saw a lag of 2.5 s. |
+| [The rest of 543](bug-543-exclusions-and-cordons.md) | A VM arrives on a host that is being drained, and is then moved again. | By design, the order outranks a later drain's hold. |
+| [The rests of 890 and 971](bug-890-last-weeks-id.md) | A preparation with an old `--id` exits 0 and does nothing, or a wipe has no `store.restore` event. | Not tried. |
 
-| Bug | Rank | What happens | Cause |
-| --- | --- | --- | --- |
-| [the rest of 762](bug-762-a-neighbours-stalled-share.md) | 2 | By reading, a template leaves a clone whose share has been stalled ever since the clone was defined. | Its header has never been read. |
-| [the rest of 805](bug-805-refused-while-an-agent-restarts.md) | 3 | A plan that is made while the source's agent is away neither counts nor checks a guest's disk. A dry run waits 10 s for that agent. | Only the source knows which files it sends. |
-| [the rest of 770](bug-770-routes-timed-under-the-race-detector.md) | 3 | A stall of the machine can fail the two tests that time routes. | They use the real clock. |
+## Outages, and work that does not finish
 
-## Not compared with 8d6a4501
+| Bug | What happens | Cause, and what was tried |
+| --- | --- | --- |
+| [The rest of 781, or K43](bug-781-a-domain-that-runs-the-store.md) | The control plane does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
+| [K45, and the rest of 11](bug-11-destination-cannot-run.md) | A VM stays paused until you act. | Resuming the old copy could run the VM twice. |
+| [K51 and K52](lost-writes.md) | A guest waits in `disk-error`, or its QEMU aborts. | Not tried. |
+| [The rests of 148 and 97](bug-148-a-guest-that-ends-in-mid-copy.md) | A domain's reboot takes 30 s longer, or libvirtd crashes. | libvirt waits 30 s for a stop that has already come, and then kills QEMU. No further fix was tried. |
+| [51 and 162](bug-51-silent-guest.md) | An emulated guest stopped answering for good, once, and an incoming copy never started, once. | Neither has been seen again. |
+| [The rest of 853, or K44](bug-853-a-restart-holds-up-local-disks.md) | Stopped VMs with local disks neither boot nor move. | The restart cannot be told from a restore of every drive. |
+| [488, and the rest of 489](bug-489-a-disk-whose-source-is-lost.md) | A running VM with local disks cannot move again. | The rule for labels never relies on the ledger. |
+| [A lead on local disks](leads-on-local-disks.md) | A domain with a local disk cannot return to its old host. | The old host cannot tell that base from a template. |
+| [A cost of 321](bug-321-an-unseen-snapshot.md) | `ferry host evacuate` refuses a domain. | Its log of images has no place that other hosts see. |
+| [K47, K48 and K49](leads-on-promises-of-time.md) | Moves abort, stay in doubt or lose their prepared copies, and VMs slow beyond their `max_slowdown`. | Not played again. Bugs 791 and 922 were two causes. K49, throttled domains that did not finish under faults, is not explained. |
+| [A refused stop](bug-810-a-stop-before-the-first-save.md) | `ferry vm stop --force` is refused after about two minutes. | An independent review saw it. The stop waits for a definition that the host cannot describe. |
+| [K46, and the rest of 176](store-recovery.md) | The store stops, or VMs neither move nor boot. | A restart and a rollback look alike to all who answer. |
+| [The rest of 968](bug-968-revoking-the-last-controller.md) | No command works. | The controllers do not know the members' names. |
+| [The rest of 219](bug-219-a-guest-without-keeper-or-agent.md) | A guest stays paused or throttled, or its disk stalls. | Nothing is left to start another keeper. |
+| [K53](libvirt.md) | Queries of libvirt's statistics hang. | Its QEMU's process is stopped. |
+| [K56](qemu.md) | An emulated guest crashes or hangs as it boots. | It happens without Ferry too. |
 
-None of these loses a VM or its data.
+## Long silences, lost packets and late routes
 
-| Entry | What happens |
-| --- | --- |
-| [Runs on real hosts](runs-on-real-hosts.md) | A starved destination loses its prepared copies when its agent restarts. |
-| [Leads on local disks](leads-on-local-disks.md) | A return is refused after a `blockcommit`. |
+| Bug | What happens | Cause, and what was tried |
+| --- | --- | --- |
+| [K58 and K59](domain-speed.md) | An emulated guest or domain is silent for 50 to 250 ms. | Not tried. The emulator translates the guest's code again, and libvirt's steps are in the pause. |
+| [K60](disks-between-moves.md) | A guest is silent for 86 ms, or for as long as its storage stalls. | QEMU stops the guest to switch its disk's path. Not tried. |
+| [K65](libvirt.md) | A domain loses the packets of its pause. | Ferry does not forward on that bridge. |
+| [K64, K66, and the rests of 67, 68, 260 and 920](bug-920-frames-from-before-the-move.md) | A VM answers late or loses requests during its move. | Its queue fills, by inference. Bug 68's own case needs more cores than we had. |
+| [K57, K61, K62, K63, and the rest of 226](leads-on-promises-of-time.md) | Routes take 0.5 to 5 s, and VMs are silent for 51 ms to 1.5 s. | K61 did not come again in one run. The others need a quiet machine, and were not played. |
+| [K71](local-disks.md) | A recovered VM is unreachable until the controller repairs its route. | A source cannot know how many restores its destination saw. |
 
-## Failures on an overloaded machine
+## Security
 
-These came while the gate shared its cores with other labs. Their causes are not known.
+| Bug | What happens | Cause, and what was tried |
+| --- | --- | --- |
+| [The rest of 22](bug-22-definitions-from-sources.md) | One host makes another's libvirt or QEMU open a file. | The last release's guide mounts without `nosymfollow`, so the doctor does not fail. |
+| [396](bug-396-two-lookups-that-are-both-wrong.md) | A frame could reach another tenant. | Closing it changes tables that a new agent takes over from a running one. |
+| [K31 to K34, K37 to K39, and the rests of 33 and 78](adversary.md) | An intruder reads or takes VMs, reads tenants' packets, or blocks drains. | Not tried. |
+
+## Unexplained failures
+
+These came while the gate shared its cores with other labs.
 
 - In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, [probably at its full queue](bug-920-frames-from-before-the-move.md).
 - In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
@@ -48,15 +98,19 @@ These came while the gate shared its cores with other labs. Their causes are not
 - Of 56 stories of the audit at 03e355b1, five failed besides bug 56's: `scale-lag`, `rounds-upgrade`, `rounds-guests`, `rollout-minor` and `rollout-losses`. They had unexcused silences of about a second, a route of 1.6 s,
   and moves that ended seconds past their deadlines. `scale-lag` and `rollout-losses` then passed once each with less load, and later code.
 
+These are older.
+
+- K16: the audit's story `rollout-losses` [failed once](two-unexplained-failures.md), and its output was not kept.
+- K41 and K42: [four tests](refused-work.md) failed in one run of the gate.
+- K29: a create that should have been refused [once exited 1](leads-of-the-controller.md#older-entries).
+- In [the audit](audit-of-0.2.md), an agent once ended after a freeze of 44 s, and a preparation onto an agent of 85a756e2 once stalled for 82 s.
+
 ## Leads
 
-- Nothing keeps an operator from [revoking a majority of the store's members](bug-968-revoking-the-last-controller.md).
-- The alert on dropped frames no longer counts `not_here`, so by reading a wrong route's drops do not page.
+- The alert on dropped frames does not count `not_here`, so by reading a wrong route's drops do not page.
 - A domain whose source copy dies while its destination is dead is listed as `moving` until `ferry host down`, which no answer names.
 - A restart of libvirtd once counted as an edit of a transient domain that has no USB controller, so its evacuation was refused.
 - A host whose MTU falls under its running VMs stays `ready`.
 - In the simulation, a drain was once accepted without `--now` just after the clocks had leapt towards a schedule, and a rack was once called safe as a host with a VM changed into it. Neither was traced.
-- A running domain [once died](bug-870-a-discarded-copy-gets-its-name.md) after its source's libvirtd was killed in a prepared drain.
-- [The controller's](leads-of-the-controller.md#true-by-reading-and-not-changed) include some older entries that nobody has tried to fix.
 - `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
-- The entry on [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) has more.
+- The entries on [the controller](leads-of-the-controller.md#true-by-reading-and-not-changed), [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) and [a first trial](first-trial.md#what-went-wrong) have more.
