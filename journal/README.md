@@ -692,6 +692,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 984: a cancelled move is sent to an old agent](bug-984-a-cancelled-order-to-an-old-agent.md) | Fixed. |
 | [Bug 985: a stop spoils a transient domain's definition if an image is away](bug-985-a-stop-without-an-image.md) | Fixed. |
 | [Bug 990: a guard needs memory, and a running VM is killed](bug-990-a-guard-that-needs-memory.md) | Fixed. |
+| [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
 
 ## Writing an entry
 

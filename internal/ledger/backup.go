@@ -35,7 +35,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	key, err := c.newBackupKey(ctx)
+	key, err := c.newBackupKey(c.membersCertificates(ctx))
 	if err != nil {
 		return 0, err
 	}

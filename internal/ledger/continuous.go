@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"crypto/x509"
 	"errors"
 	"io"
 	"io/fs"
@@ -39,8 +40,8 @@ const (
 	rewriteAtGrowth = 4
 	rewriteAtBytes  = 4 << 20
 
-	// snapshotDelay comes before each snapshot, so that a restarted store can serve the hosts and
-	// the leader first.
+	// snapshotDelay comes before the first snapshot, and after a watch has ended, so that a restarted
+	// store can serve the hosts and the leader first.
 	snapshotDelay = 3 * time.Second
 
 	// maxUnwritten bounds the records that wait for a slow disk. Beyond it, the file is written afresh.
@@ -56,7 +57,11 @@ const (
 func (c *Client) KeepBackups(ctx context.Context, dir string, isWhole func(context.Context) bool) {
 	rests := wait.Backoff{First: snapshotDelay, Last: 10 * time.Minute}
 	for wait.For(ctx, rests.Next()) {
-		if err := c.keepBackup(ctx, dir, isWhole); err == nil {
+		members, err := c.keepBackup(ctx, dir, isWhole, nil)
+		for err == nil && len(members) > 0 {
+			members, err = c.keepBackup(ctx, dir, isWhole, members)
+		}
+		if err == nil {
 			rests.Reset()
 		} else if ctx.Err() == nil {
 			slog.Error("cannot keep a backup of the ledger, and will try again", "in", dir, "error", err)
@@ -64,40 +69,45 @@ func (c *Client) KeepBackups(ctx context.Context, dir string, isWhole func(conte
 	}
 }
 
-// keepBackup writes a snapshot of the ledger to a file, and then appends changes. It returns nil
-// when a new snapshot is needed, and an error if the disk has failed.
-func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(context.Context) bool) error {
+// keepBackup writes a snapshot of the ledger to a file, and then appends changes. It returns
+// when a new snapshot is needed, or with an error if the disk has failed. If that snapshot is to follow
+// at once, next has the members' certificates for it, since asking a dead member for one takes seconds.
+func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(context.Context) bool, members []*x509.Certificate) (next []*x509.Certificate, err error) {
 	all, err := c.list(ctx, "")
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	w := &watch{prefixes: []string{""}, incarnation: all.Incarnation, revision: all.Revision}
 	path := filepath.Join(dir, all.Incarnation+continuousSuffix)
-	key, err := c.newBackupKey(ctx)
+	if len(members) == 0 {
+		members = c.membersCertificates(ctx)
+	}
+	key, err := c.newBackupKey(members)
 	if err := cmp.Or(err, ctx.Err()); err != nil { // or no member could open the file
-		return err
+		return nil, err
 	}
 	var packed bytes.Buffer
 	if err := cmp.Or(c.pack(&packed, continuousName, key, all), durable.MkdirAll(dir, 0o700)); err != nil {
-		return err
+		return nil, err
 	}
 	room := rewriteAtGrowth*packed.Len() + rewriteAtBytes
 	if err := durable.WriteFile(path, packed.Bytes()); err != nil {
-		return err
+		return nil, err
 	}
 	if isWhole(ctx) {
 		removeOldBackups(dir, path)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(c.appendChanges(ctx, w, file, key, room), file.Close())
+	next, err = c.appendChanges(ctx, w, file, key, room)
+	return next, errors.Join(err, file.Close())
 }
 
 // appendChanges appends the watch's changes to the file, until the watch ends, the file has grown
-// by room bytes, or a member could not open it.
-func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key backupKey, room int) error {
+// by room bytes, or a member could not open it. In those two cases it goes on until it has next.
+func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key backupKey, room int) (next []*x509.Certificate, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -112,12 +122,14 @@ func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key
 		defer stop()
 		w.run(ctx, c.members)
 	})
+	full, found := make(chan struct{}), make(chan []*x509.Certificate, 1)
+	noteFull := sync.OnceFunc(func() { close(full) })
 	watching.Go(func() {
 		defer stop()
-		c.awaitNewMember(ctx, key)
+		found <- c.awaitNextFile(ctx, key, full)
 	})
 
-	for more := true; more && room > 0; {
+	for more := true; more; {
 		more = wait.For(ctx, appendInterval)
 		w.mu.Lock()
 		changes := &ledgerv1.ReadResponse{Records: unwritten}
@@ -128,15 +140,17 @@ func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, key
 		}
 		var packed bytes.Buffer
 		if err := c.pack(&packed, "", key, changes); err != nil {
-			return err
+			return nil, err
 		}
 		n, err := file.Write(packed.Bytes())
 		if err := cmp.Or(err, file.Sync()); err != nil {
-			return err
+			return nil, err
 		}
-		room -= n
+		if room -= n; room <= 0 {
+			noteFull()
+		}
 	}
-	return nil
+	return <-found, nil
 }
 
 // latestOf returns the last record of each key, in the order of the keys. It reorders its argument.

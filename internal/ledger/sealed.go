@@ -23,7 +23,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A backup encrypts domains' definitions, which hold passwords, UEFI variables and TPM states. Each
@@ -47,10 +46,10 @@ type backupKey struct {
 	members []*x509.Certificate // those for which it is sealed
 }
 
-func (c *Client) newBackupKey(ctx context.Context) (key backupKey, err error) {
+func (c *Client) newBackupKey(members []*x509.Certificate) (key backupKey, err error) {
 	secret := make([]byte, pki.SecretBytes)
 	rand.Read(secret)
-	key.members = c.membersCertificates(ctx)
+	key.members = members
 	if key.seals, err = c.id.Seal(secret, key.members); err == nil {
 		key.AEAD, err = newCipher(secret)
 	}
@@ -86,10 +85,21 @@ func (c *Client) membersCertificates(ctx context.Context) []*x509.Certificate {
 	return slices.DeleteFunc(certs, func(cert *x509.Certificate) bool { return cert == nil })
 }
 
-// awaitNewMember returns once a member shows a certificate for which the key is not sealed, or ctx has ended.
-func (c *Client) awaitNewMember(ctx context.Context, key backupKey) {
+// awaitNextFile returns the members' certificates once one of them is not among those for which the
+// key is sealed, or full has been closed. It returns none if ctx ends first.
+func (c *Client) awaitNextFile(ctx context.Context, key backupKey, full <-chan struct{}) []*x509.Certificate {
 	isNew := func(cert *x509.Certificate) bool { return !slices.ContainsFunc(key.members, cert.Equal) }
-	for wait.For(ctx, memberKeyInterval) && !slices.ContainsFunc(c.membersCertificates(ctx), isNew) {
+	for isFull := false; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-full:
+			isFull = true
+		case <-time.After(memberKeyInterval):
+		}
+		if members := c.membersCertificates(ctx); ctx.Err() == nil && (isFull || slices.ContainsFunc(members, isNew)) {
+			return members
+		}
 	}
 }
 
