@@ -15,3 +15,5 @@ An agent that restarted used to forget that number until its next poll. It now k
 **Tests.** `agent.TestANewLeaderLearnsOfEveryStartThatTheLastHasAskedFor` and `cli.TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader`.
 
 An independent review repeated the case 3 times, and each drain waited for the VM and moved it. The same launch, with a store that went back, showed [bug 125](bug-125-vouching-while-it-launches.md).
+
+**Without the fix.** An independent review kept the term from being saved, and the unit test failed: a former leader could boot a VM. That test supplies its own file, so `TestAnAgentWritesDownWhichControllerLeads` now covers the real agent, and fails if that has none.

@@ -110,3 +110,6 @@ The judge was wrong: `max_slowdown` bounds throttling, and it had judged that se
 and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestNoStallOfADestinationCostsAVMItsCheck` covers the fourth attempt, and `source.TestNoBusySpellOfItsHostCostsAVMItsCheck` is marked for what is left. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
 
 **Runs.** The fifth attempt was played in a build whose checks always overlap. A planted write had its pause called off, and then arrived. No test brings a real domain to six late pauses.
+
+**Without the fix.** An independent review took the fifth attempt out. Its test failed if the check ignored a difference, but passed if no pause called the check.
+`source.TestNoStallOfADestinationCostsADomainItsCheck` now plays a domain's pause from a recorded stream, after each number of late pauses up to eight. It fails if the check is dropped, and if it still precedes the handover.

@@ -52,3 +52,6 @@ A dry run carries both definitions, which is about 20 KiB for each domain.
 **The mount options are checked.** A review of Ferry's stated limits saw that `nodev`, `nosymfollow` and `rp_filter` were only advice. `ferry doctor` now names each share and each bridge that lacks one.
 It warns and does not fail, since the previous release's guide mounts without `nosymfollow`, and its steps depend on the doctor's exit code. That option also rules out base images that are links.
 The tests are `TestSharedStorageNeedsNodevAndNosymfollow` and `TestABridgeNeedsAStrictSourceFilter`. No guest has been run on such a mount.
+
+**Without the fix.** An independent review made each of the doctor's two checks accept anything, and each test failed. Neither test runs the doctor, so `TestTheDoctorNamesAShareThatFollowsLinks` now does, and fails if the share is not checked.
+No test shows that the doctor calls the check of bridges.

@@ -25,3 +25,5 @@ Or a receiver could send such a frame to the host in its sender's route, which k
 
 **Tests.** `forwarder.TestRootOnAHostCannotSendInTheNameOfAVMThatIsElsewhere` is marked. `forwarder.TestRootOnAHostCannotClaimAGatewayThatIsNoVM` was, and now gives the receiver the reservations
 that `reflector.TestGatewaysAreReservedOnlyWhileAThirdPartyIsKnown` checks.
+
+**Without the fix.** An independent review took three parts of the gateways' fix out in turn. The reflector's test failed if the list had no reservations. The forwarder's failed if no gateway was reserved, and if a MAC of zeros counted as its holder.

@@ -10,7 +10,8 @@ It holds up each place that a VM of one of the host's tenants has left, until `f
 **Rotations.** A host that died before a rotation has a key of the former authority. Controllers now keep that authority, and the ledger says whose key each host has, so the leader pushes under both keys.
 The host counts the frames under the wrong one as `forged_server`.
 
-`TestASilentHostGetsRoutesUnderTheKeyThatItLastTook` covers that, and [bug 903](bug-903-routes-under-an-old-key.md). It needs the new setting of the tracker, and so was not run without the fix.
+`TestASilentHostGetsRoutesUnderTheKeyThatItLastTook` covers that, and [bug 903](bug-903-routes-under-an-old-key.md). An independent review had the leader always push under its own key, and both cases failed.
+When it did so only for a key that it did not know, just the case of bug 903 failed.
 
 **Why an upgrade has no fix.** The old forwarder takes routes only from its agent. If only its link returns, nothing that the upgraded fleet sends can change its table, and until then it looks just like a dead host.
 So Ferry must either ask an operator, or call a place safe that may not be. It asks: the check names the host and `ferry host down`.

@@ -24,3 +24,6 @@ A `<transient/>` disk is exempt, since its overlay is meant to be dropped. An ol
 **What is left.** libvirt opens an image by its path, so a rename in the moment between the last check and that is not seen. An agent of 8d6a4501 makes no such check.
 
 **Tests.** `TestADomainThatCouldNotBootAgainIsLeftRunning` and `TestNoRebootBootsAnImageThatWasReplacedDuringItsShutdown` each failed without its fix.
+
+**Without the fix.** An independent review took both exceptions of bug 871 out, and that test failed. But it passed without either one alone, since its overlay is both missing and unnamed.
+`libvirt.TestADiskThatIsAwayAfterAShutdownKeepsNoDomainOff` and `TestARebootIgnoresAReplacedFileThatItsBootDoesNotName` now each fail without one.

@@ -15,3 +15,5 @@ That covers schedules and plain drains, and also a VM that only the absent host 
 The review's script passes.
 
 **A later review** showed that the wait left time for only one restart of a spread group. It now counts them all (`TestAWaitForAHostLeavesASpreadGroupTheTimeForAllItsRestarts`).
+
+**Without the fix.** An independent review counted only the VM's own restart again, and that test failed.

@@ -22,4 +22,6 @@ The tests of stored data open earlier releases' backups.
 The new test passed 20 runs under load.
 
 **An independent review found two gaps.** A continuous file had no seal for a member that was away when it began, or had renewed its key. The controller now looks at the members' certificates every 10 s, and begins the file again for a new one.
-And a controller that joined after a rotation lacked the former keys. It is now given them. The tests are `TestAContinuousBackupIsSealedForAMemberThatWasAway` and `TestAControllerThatJoinsGetsTheFormerAuthorities`, and neither was run without its fix.
+And a controller that joined after a rotation lacked the former keys. It is now given them. The tests are `TestAContinuousBackupIsSealedForAMemberThatWasAway` and `TestAControllerThatJoinsGetsTheFormerAuthorities`.
+Another review saw each fail without its fix. But the second joins nothing, so `TestJoiningBringsAControllerTheFormerAuthorities` now does, and fails if the server leaves the keys out.
+To begin the file again also let it fall behind ([bug 1060](bug-1060-a-backup-falls-behind.md)).

@@ -11,3 +11,5 @@
 **Cost.** A few more files are read for each copy. A limit on a domain's own partition, below that slice, is not seen.
 
 **Test.** `TestTheTightestLimitAboveAGroupSetsItsRoom` reads a made-up tree of cgroups.
+
+**Without the fix.** An independent review had the reader ignore limits, and that test failed. But package `localvm` passed with the old admission, which never asks. `TestNoCopyIsStagedBeyondItsCgroupsLimit` now fails then.

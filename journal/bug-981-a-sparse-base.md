@@ -10,4 +10,4 @@ Fixed. An independent review of disks and domains found it.
 
 **Cost.** An agent of 8d6a4501 knows only the plain digest, and so refuses such a domain from an upgraded host. The estimate still leaves out the hashing of an image's data, which each host does once after its boot.
 
-**Test.** `TestSparseImagesAreComparedByTheirDataAlone`. Without the fix it would hash 5 TiB, so it was not run that way.
+**Test.** `TestSparseImagesAreComparedByTheirDataAlone`. An independent review took the fix out, and the test only timed out, since it would hash 5 TiB. It now begins with 1 GiB, and fails in 2 s.

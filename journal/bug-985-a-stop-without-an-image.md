@@ -8,4 +8,4 @@
 
 **Fix.** A missing read-only image is left out of the list, and its error keeps the domain on its host. A missing writable image is listed by its path. We did not test whether that domain can start again.
 
-**Test.** `TestATransientDomainStartsAgainOnceItsCDIsBack`. The review's script failed without the fix.
+**Test.** `TestATransientDomainStartsAgainOnceItsCDIsBack`. The review's script failed without the fix. Another review saw the test do so too: the start exited with 3.

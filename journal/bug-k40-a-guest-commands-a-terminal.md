@@ -9,3 +9,5 @@ Fixed. A review of Ferry's stated limits listed it.
 **Cost.** A guest cannot set the title or draw images, and bytes that are not UTF-8 are left out.
 
 **Tests.** `TestAGuestCanOnlyDrawOnTheTerminal`, and a step of `TestAConsoleOnATerminalFollowsItsGuest`.
+
+**Without the fix.** An independent review let every sequence pass, and the first test failed. With the filter never put in place, the second failed on the clipboard.

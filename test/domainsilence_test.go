@@ -1,12 +1,15 @@
 package test
 
 import (
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
+
+// passingSilence is that of a domain which answers again.
+var passingSilence = regexp.MustCompile(`domain-\d+ (was silent for|waited longer than) `)
 
 func TestNoDomainIsSilentForLongWhileItIsCopied(t *testing.T) {
 	l := newLab(t, shipped(t, "local-disks.yaml"))
@@ -14,7 +17,7 @@ func TestNoDomainIsSilentForLongWhileItIsCopied(t *testing.T) {
 	defer bug.End()
 	report, _ := l.judged("--judge", "all")
 	for _, failure := range report.Failures {
-		if failure.Check == judge.Silence && strings.Contains(failure.Text, "domain-") {
+		if failure.Check == judge.Silence && passingSilence.MatchString(failure.Text) {
 			bug.Errorf("silence: %+v", failure)
 		} else {
 			t.Errorf("%+v", failure)

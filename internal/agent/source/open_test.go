@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -99,7 +100,7 @@ func moveFrom(t *testing.T, l *slowLedger) *Outbound {
 	records := localvm.Records{Ledger: l}
 	host := localvm.NewHost(t.Context(), localvm.Config{
 		Self: fleet.Host{Name: "A"}, Records: records, Network: noNetwork{}, Routes: noNetwork{}, ExternalsDir: t.TempDir(),
-		Log: slog.New(slog.DiscardHandler), Agreed: func(*localvm.Copy, fleet.Move) {},
+		Log: slog.New(slog.DiscardHandler), Agreed: func(*localvm.Copy, fleet.Move) {}, Observe: func(trace.Event) {},
 	})
 	must.Do(t, host.Boot(t.Context(), "db"))
 	m := NewSender(t.Context(), Config{Self: "A", FindHost: records.Host}).newMove(must.Get(host.Find("db")), Order{ID: "m", To: "B", Permit: fleet.Permit{Serial: 1, Host: "A", MoveID: "m", To: "B"}})

@@ -29,12 +29,12 @@ type rig struct {
 	operator    Client
 }
 
-func newRig(t *testing.T) rig {
+func newRig(t *testing.T, former ...*pki.Authority) rig {
 	t.Parallel()
 	store := storetest.Start(t)
 	r := rig{T: t, store: store, controllers: []netip.Addr{storetest.Loopback()}}
 	id := store.Identity(pki.Controller, "c0")
-	server := Server{Authority: store.Authority, Identity: id, Ledger: ledger.Open(id, store.Addrs), Store: store.Addrs, Reflectors: store.Addrs}
+	server := Server{Authority: store.Authority, Former: former, Identity: id, Ledger: ledger.Open(id, store.Addrs), Store: store.Addrs, Reflectors: store.Addrs}
 	t.Cleanup(server.Ledger.Close)
 	go server.Serve(t.Context(), &daemon.Node{Config: daemon.Config{Addr: r.controllers[0]}, Identity: id})
 	r.operator = NewClient(store.Identity(pki.Operator, "admin"), r.controllers)

@@ -43,6 +43,7 @@ func TestACarriedRebootLapsesOnlyWhereAShutdownCouldGoUnheard(t *testing.T) {
 		{carriedReboot{}.besideGuestAgent(arrived), 0, false},
 		{pending, 1000 * time.Hour, true},
 		{pending.besideGuestAgent(arrived), rebootMemory - time.Second, true},
+		{pending.besideGuestAgent(arrived), 1000 * time.Hour, false},
 	} {
 		if got := test.note.isPending(arrived.Add(test.after)); got != test.want {
 			t.Errorf("%v after the arrival of %+v, a reboot is pending: %v", test.after, test.note, got)

@@ -1,8 +1,10 @@
 package libvirt
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -11,6 +13,11 @@ import (
 // Bug 981. Reading these images' holes would take hours.
 func TestSparseImagesAreComparedByTheirDataAlone(t *testing.T) {
 	dir := t.TempDir()
+	small := filepath.Join(dir, "small")
+	must.Do(t, errors.Join(os.WriteFile(small, nil, 0o600), os.Truncate(small, largestHashedHoles+1<<20)))
+	if !strings.HasPrefix(must.Get(User{}.digest(small, dir)), sparseKind) {
+		t.Fatal("the holes of an empty image are hashed")
+	}
 	digest := func(name string, pieces map[int64]string) string {
 		image := must.Get(os.Create(filepath.Join(dir, name)))
 		defer image.Close()
