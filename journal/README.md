@@ -203,15 +203,16 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 
 ## Bugs
 
-Independent reviews of commit 4cce483 found bugs 1 to 68, and later reviews found the rest. Each entry says how the bug showed, what caused it,
+Independent reviews of commit 4cce483 found bugs 1 to 68, and later reviews found the rest. Each review was by a model that had not written the code.
+Each entry says how the bug showed, what caused it,
 how it was fixed, what that cost, and which test shows it. [The known issues](../docs/known-issues.md) list those that are still open. The table is in order of number.
 
 | Entry | State |
 | --- | --- |
-| [Open finds of the reviews of 8d6a4501, and of its fixes](open-after-8d6a4501.md) | Open. |
+| [Bugs that are open after the fixes to 8d6a4501](open-after-8d6a4501.md) | Open. |
 | [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
 | [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
-| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Bugs 904 to 911 and 970, all fixed. |
+| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Eight were bugs, and are fixed. |
 | [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
 | [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
 | [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
@@ -241,7 +242,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 19: a domain is committed onto another backing file or a replaced image](bug-19-a-domains-disks.md) | Fixed. |
 | [Bug 20: an emulated domain is committed with other memory](bug-20-emulated-domains.md) | Fixed. |
 | [Bug 21: a host that lost power in a move boots a second copy of a domain](bug-21-leftover-definitions.md) | Fixed. |
-| [Bug 22: a source gets root on its destination](bug-22-definitions-from-sources.md) | Fixed. |
+| [Bug 22: a source gets root on its destination](bug-22-definitions-from-sources.md) | Fixed in part. |
 | [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
 | [Bug 24: any local user can reach an arriving QEMU](bug-24-arriving-qemu.md) | Fixed. |
 | [Bug 25: a tenant's domain hears its old bridge](bug-25-old-bridge.md) | Fixed. |
@@ -331,7 +332,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
 | [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed. |
 | [Bug 111: a host that is launching a VM is called safe after a change of leader](bug-111-safe-while-it-launches.md) | Fixed. |
-| [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
+| [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed in part. |
 | [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed. |
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
 | [Bug 115: a VM that a restore brings back writes to a base image](bug-115-a-restored-vm-writes-a-base-image.md) | Fixed. |
@@ -367,7 +368,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
-| [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed. |
+| [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed in part. |
 | [Bug 149: a VM is started on a host as it is removed](bug-149-a-vm-on-a-removed-host.md) | Fixed. |
 | [Bug 150: `ferry vm reboot` shuts down a guest that its host will not boot](bug-150-a-reboot-that-cannot-boot.md) | Fixed. |
 | [Bug 151: a domain that starts with an edited interface is listed as stopped while it runs](bug-151-an-edited-domain.md) | Fixed. |
@@ -383,7 +384,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
 | [Bugs 163, 166, 167 and 177: guests on other QEMUs, and under KVM](other-qemus.md) | Fixed. |
-| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed. |
+| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed in part. |
 | [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
 | [Bug 169: a dry run passes domains that cannot start, and one of them holds up the others](bug-169-what-a-domain-takes-from-its-host.md) | Fixed. |
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
@@ -477,7 +478,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 509: an old label overrules an adoption](bug-509-an-old-label.md) | Fixed. |
 | [Bug 510: Ferry deletes a running guest's only disk](bug-510-a-linked-spare.md) | Fixed. |
 | [Bug 511: `virsh blockpull` early in a move kills the guest](bug-511-a-block-job-between-two-jobs.md) | Fixed. |
-| [Bug 512: a command on the destination leaves the guest running nowhere](bug-512-a-command-before-the-first-run.md) | Fixed. |
+| [Bug 512: a command on the destination leaves the guest running nowhere](bug-512-a-command-before-the-first-run.md) | Fixed in part. |
 | [Bug 513: a confirmed `virsh define` is lost in a move](bug-513-a-definition-lost-in-a-move.md) | Fixed. |
 | [Bug 514: a domain boots from an earlier owner's definition](bug-514-an-earlier-owners-definition.md) | Fixed. |
 | [Bug 515: a wipe loses domains, and a restore sends them back](bug-515-nobody-keeps-a-domains-record.md) | Fixed. |
@@ -504,10 +505,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 536: a host with an MTU of 1500 takes VMs that need 1550](bug-536-an-mtu-of-1500.md) | Fixed. |
 | [Bug 537: `vm create --interface` takes the host's own uplink](bug-537-the-uplink-becomes-a-port.md) | Fixed. |
 | [Bug 538: upgrading an agent drops its guests' UDP and TCP](bug-538-an-upgrade-drops-offloaded-frames.md) | Fixed. |
-| [Bug 539: a restarted spread group is down all at once](bug-539-a-spread-group-boots-together.md) | Fixed. |
+| [Bug 539: a restarted spread group is down all at once](bug-539-a-spread-group-boots-together.md) | Fixed in part. |
 | [Bug 540: `vm reboot` leaves a VM stopped](bug-540-a-reboot-loses-its-room.md) | Fixed. |
 | [Bug 541: an evacuation misses VMs, boots stopped ones, or fails for a prepared host](bug-541-the-wrong-vms-are-evacuated.md) | Fixed. |
-| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed. |
+| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed in part. |
 | [Bug 543: VMs go to an excluded rack, or to a cordoned host](bug-543-exclusions-and-cordons.md) | Fixed. |
 | [Bug 544: agents ignore `--ignore-spread` and `--spread=false`](bug-544-agents-ignore-waived-spread.md) | Fixed. |
 | [Bug 545: returns forget VMs in silence](bug-545-returns-forget-vms.md) | Fixed. |
@@ -565,7 +566,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
 | [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open in one case. |
-| [Bug 690: a staged copy or a spare gets a running VM killed](bug-690-a-staged-copy-gets-a-vm-killed.md) | Fixed. |
+| [Bug 690: a staged copy or a spare gets a running VM killed](bug-690-a-staged-copy-gets-a-vm-killed.md) | Fixed in part. |
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 | [Bug 692: an earlier rollout keeps the present one from being put back](bug-692-an-earlier-rollout-comes-back.md) | Fixed. |
 | [Bug 693: one lab's move refuses another lab's domain of that name](bug-693-labs-share-a-barrier.md) | Fixed. |
@@ -581,7 +582,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
 | [Bug 760: after a restart of the store, a running domain stays `lost` or `stopped`](bug-760-a-running-domain-stays-lost.md) | Fixed. |
 | [Bug 761: a stopped transient domain with a local disk cannot start](bug-761-a-transient-domain-cannot-start.md) | Fixed. |
-| [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed. |
+| [Bug 762: another domain's stalled share holds up local disks](bug-762-a-neighbours-stalled-share.md) | Fixed in part. |
 | [Bug 763: an overlay on a shared base cannot leave an older host](bug-763-a-shared-base-in-an-upgrade.md) | Fixed. |
 | [Bug 764: a template leaves a linked clone of the other kind](bug-764-a-template-leaves-its-clone.md) | Fixed. |
 | [Bug 765: a copy that reuses a spare loses its guard with its agent](bug-765-a-reused-spare-loses-its-guard.md) | Fixed. |
@@ -602,11 +603,11 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 790: a discarded copy that cannot end keeps its VM from the host](bug-790-a-discarded-copy-that-cannot-end.md) | Fixed. |
 | [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
 | [Bug 800: a restart boots a domain's replaced image](bug-800-a-restart-boots-a-replaced-image.md) | Fixed. |
-| [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
+| [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed in part. |
 | [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
-| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed. |
+| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed in part. |
 | [Bug 810: a stop loses a transient domain's definition](bug-810-a-stop-before-the-first-save.md) | Fixed. |
 | [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
@@ -619,7 +620,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
 | [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |
-| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed. |
+| [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed in part. |
 | [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |
 | [Bug 860: a local disk that is a pool's volume cannot move](bug-860-a-pools-volume.md) | Fixed. |
 | [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Open. Its fix was undone. |
@@ -660,7 +661,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 911: clients that retry a stopped VM fire an alert](bug-911-an-alert-for-a-stopped-vm.md) | Fixed. |
 | [Bug 920: a domain that is behind loses two requests in each move](bug-920-frames-from-before-the-move.md) | Fixed. |
 | [Bug 921: an accepted move is given up at once, because compression is not counted](bug-921-too-late-without-compression.md) | Fixed. |
-| [Bug 922: a drain spends its whole window waiting for profiles](bug-922-profiles-of-a-crowded-host.md) | Fixed. |
+| [Bug 922: a drain spends its whole window waiting for profiles](bug-922-profiles-of-a-crowded-host.md) | Fixed in part. |
 | [Bug 923: a drain makes a shallow buffer drop tenants' packets](bug-923-shallow-buffers.md) | Open. |
 | [Bug 940: a hook's passing failure refuses a job](bug-940-a-hook-that-says-try-again.md) | Fixed. |
 | [Bug 941: a hook's `leave` has no ID after a boot](bug-941-a-leave-without-an-id.md) | Fixed. |

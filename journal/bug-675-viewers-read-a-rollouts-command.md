@@ -6,6 +6,8 @@
 
 **Fix.** One interceptor replaces it in every answer to a viewer that has a rollout or an event.
 
+**What is left, by reading.** A viewer may also read the store's documents directly, and the store hides only domains' definitions.
+
 **Cost.** Viewers' lists of events are copied.
 
 **Test.** `TestAViewerCannotReadARolloutsCommand`.
