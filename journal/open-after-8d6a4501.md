@@ -44,7 +44,6 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [The rests of K22 and 564](bug-564-a-shutdown-on-a-full-disk.md) | A guest that shut down is listed as `lost`. | The keeper's note is missing. |
 | [K28, and the rests of 136 and 149](bug-149-a-vm-on-a-removed-host.md) | A running VM is `unknown`, a VM comes back on a removed host, or `ferry authority check` overlooks a host. | Not tried. For 136, nothing is left to learn of the host from. |
 | [K68](third-parties.md) | FRR goes back to a moved VM's old route. | FRR remembers no sequences. Not tried. |
-| [The backup's lag](bug-852-secrets-in-backups.md) | A controller's automatic backup lacks the last few seconds, not just the last one. | The controller begins a new file for that member's key, after a rest of 3 s. An independent review saw a lag of 2.5 s. |
 | [The rest of 543](bug-543-exclusions-and-cordons.md) | A VM arrives on a host that is being drained, and is then moved again. | By design, the order outranks a later drain's hold. |
 | [The rests of 890 and 971](bug-890-last-weeks-id.md) | A preparation with an old `--id` exits 0 and does nothing, or a wipe has no `store.restore` event. | Not tried. |
 
@@ -87,6 +86,7 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [The rest of 22](bug-22-definitions-from-sources.md) | One host makes another's libvirt or QEMU open a file. | The last release's guide mounts without `nosymfollow`, so the doctor does not fail. |
 | [396](bug-396-two-lookups-that-are-both-wrong.md) | A frame could reach another tenant. | Closing it changes tables that a new agent takes over from a running one. |
 | [K31 to K34, K37 to K39, and the rests of 33 and 78](adversary.md) | An intruder reads or takes VMs, reads tenants' packets, or blocks drains. | Not tried. |
+| [The rest of 675](bug-675-viewers-read-a-rollouts-command.md) | A viewer could read a rollout's command, with any password in it. | By reading. The store hides only domains' definitions from viewers. |
 
 ## Unexplained failures
 
