@@ -57,15 +57,15 @@ func (a *arrival) pin(f openFile) error {
 // checkPinned fails unless each pinned file is still at its path, and unwritten.
 func (a *arrival) checkPinned() error {
 	for path, before := range a.pinned.Range {
-		if now, err := os.Stat(path.(string)); err != nil || !isUnchanged(before.(os.FileInfo), now) {
+		if now, err := os.Stat(path.(string)); err != nil || !IsUnchanged(before.(os.FileInfo), now) {
 			return fmt.Errorf("%s has been replaced or written on the destination during the move", path)
 		}
 	}
 	return nil
 }
 
-// isUnchanged ignores the time of a change of status, since libvirt changes the owners of base images.
-func isUnchanged(before, now os.FileInfo) bool {
+// IsUnchanged ignores the time of a change of status, since libvirt changes the owners of base images.
+func IsUnchanged(before, now os.FileInfo) bool {
 	return os.SameFile(before, now) && now.Size() == before.Size() && now.ModTime().Equal(before.ModTime())
 }
 

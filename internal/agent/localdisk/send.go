@@ -148,7 +148,7 @@ func (f openFile) hideUnchanged(before os.FileInfo) error {
 		}
 	}
 	now, err := os.Lstat(f.hiddenPath())
-	if err == nil && !isUnchanged(before, now) {
+	if err == nil && !IsUnchanged(before, now) {
 		return f.changed()
 	}
 	return err

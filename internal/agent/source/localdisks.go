@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -79,6 +80,8 @@ func (m *Outbound) copyLocalFiles() error {
 	for _, f := range set.Files {
 		if !f.ReadOnly {
 			m.localDisks = append(m.localDisks, f.Path)
+		} else if status, err := os.Stat(f.Path); err == nil { // or else the copy fails too
+			m.localImages = append(m.localImages, status)
 		}
 	}
 	if err == nil && !set.HasDisk() && m.vm.Domain() != nil {
@@ -266,7 +269,7 @@ func (f *localFiles) round(underNewJob bool) error {
 	return f.qemu.Tidy(f.move.progress.grant().Mode != control.Prepare)
 }
 
-// expectMigration fails unless the domain still has the local disks with which its move began.
+// expectMigration fails unless the domain still has the local disks and images with which its move began.
 // libvirt's migration job prevents later changes.
 func (m *Outbound) expectMigration(g *migration) error {
 	var now []string
@@ -275,7 +278,7 @@ func (m *Outbound) expectMigration(g *migration) error {
 			now = append(now, filepath.Clean(file.Path))
 		}
 	}
-	if m.host.Disks != nil && !slices.Equal(now, m.localDisks) {
+	if m.host.Disks != nil && (!slices.Equal(now, m.localDisks) || slices.ContainsFunc(g.offer.ReadOnlyFiles, m.isNewImage)) {
 		return fmt.Errorf("the local disks of %s were changed during its move", m.spec.Name)
 	}
 	if m.files == nil {
@@ -284,6 +287,16 @@ func (m *Outbound) expectMigration(g *migration) error {
 	m.files.allowSeal = g.AllowSeal
 	m.files.resumeRounds()
 	return m.blameForFiles(m.files.round(true))
+}
+
+// isNewImage reports whether a local, read-only image has been attached or written since the move
+// copied such images. The destination would refuse the domain for good, whereas a new attempt copies the image.
+func (m *Outbound) isNewImage(image libvirt.File) bool {
+	if image.Drive == "" {
+		return false
+	}
+	now, err := os.Stat(image.Path)
+	return err != nil || !slices.ContainsFunc(m.localImages, func(before os.FileInfo) bool { return localdisk.IsUnchanged(before, now) })
 }
 
 func (f *localFiles) resumeRounds() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -43,20 +44,21 @@ type Outbound struct {
 	giveUp  context.CancelCauseFunc
 	expiry  *time.Timer // gives the move up at its deadline
 
-	peer       *peer
-	relayer    *relayer    // nil unless one has sent the VM
-	diskWire   fleet.Bytes // what stats.DiskSent took on the wire
-	files      *localFiles // nil unless the VM's disk is copied
-	localDisks []string    // the paths of those that the VM writes
-	progress   progress
-	profiler   profiler
-	frames     localvm.FrameWatch // nil until the move runs
-	requests   chan operatorRequest
-	stats      trace.Report // filled in as the move goes
-	lingering  []*lingeringPause
-	cpu        cpuAccount
-	redirected time.Time // when the VM's packets began to follow it
-	reported   sync.Once
+	peer        *peer
+	relayer     *relayer      // nil unless one has sent the VM
+	diskWire    fleet.Bytes   // what stats.DiskSent took on the wire
+	files       *localFiles   // nil unless the VM's disk is copied
+	localDisks  []string      // the paths of those that the VM writes
+	localImages []os.FileInfo // its read-only ones, as they were before their copy
+	progress    progress
+	profiler    profiler
+	frames      localvm.FrameWatch // nil until the move runs
+	requests    chan operatorRequest
+	stats       trace.Report // filled in as the move goes
+	lingering   []*lingeringPause
+	cpu         cpuAccount
+	redirected  time.Time // when the VM's packets began to follow it
+	reported    sync.Once
 }
 
 func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
