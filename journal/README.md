@@ -693,6 +693,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 984: a cancelled move is sent to an old agent](bug-984-a-cancelled-order-to-an-old-agent.md) | Fixed. |
 | [Bug 985: a stop spoils a transient domain's definition if an image is away](bug-985-a-stop-without-an-image.md) | Fixed. |
 | [Bug 990: a guard needs memory, and a running VM is killed](bug-990-a-guard-that-needs-memory.md) | Fixed. |
+| [Bug 991: a domain that names its base cannot go to a host that has it](bug-991-a-named-base.md) | Fixed. |
+| [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed. |
+| [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed. |
 | [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
 
 ## Writing an entry

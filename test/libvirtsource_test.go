@@ -23,11 +23,9 @@ func (h *libvirtHost) confine(mayUse ...string) {
 // Bug 698.
 func TestARunningDomainMovesWithADiskInLibvirtsOwnDirectory(t *testing.T) {
 	const path = "/var/lib/libvirt/images/db.raw"
-	l, here, there := newLibvirtLab(t)
-	for _, h := range []*libvirtHost{here, there} {
-		h.sh("mkdir -p %s; mkfs.ext4 -q /run/drive 64M; mount -o loop /run/drive %[1]s", filepath.Dir(path))
-		h.confine()
-	}
+	l, here, there := newLabWithDrives(t)
+	here.confine()
+	there.confine()
 	here.sh("cp %s %s", l.image("db.raw", 'A'), path)
 	here.adopt(diskXML(path, "raw", "vda", ""))
 	l.expect(0, "move db --to r1h0")

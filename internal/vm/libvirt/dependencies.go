@@ -19,6 +19,7 @@ type dependency struct {
 
 	mtu    int    // of an interface that sets its own
 	format string // of a disk
+	isBase bool   // the disk is another's backing file
 }
 
 func (d dependency) String() string { return string(d.kind) + " " + d.name }
@@ -142,7 +143,7 @@ func dependenciesOf(definition string, running bool) (all []dependency, err erro
 					kind = readOnlyDisk
 				}
 				if path := cmp.Or(source.Get("file"), source.Get("dev")); path != "" {
-					all = append(all, dependency{kind: kind, name: path, format: p.Child("driver").Get("type")})
+					all = append(all, dependency{kind: kind, name: path, format: p.Child("driver").Get("type"), isBase: !p.Child("target").Exists()})
 				}
 			}
 		case "devices/tpm/backend/encryption":

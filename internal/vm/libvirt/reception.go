@@ -43,14 +43,16 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
 	}
 	rules := r.Rules
-	rules.GuestDirs = slices.Concat(rules.GuestDirs, r.Coming)
+	isComing := func(f File) bool { return slices.Contains(r.Coming, filepath.Clean(f.Path)) }
+	if slices.ContainsFunc(needs.Files, isComing) { // a move that brings no disk has no Offer.Copied
+		rules.GuestDirs = slices.Concat(rules.GuestDirs, r.Coming)
+	}
 	if _, _, err := c.VetNeeds(rules, needs); err != nil {
 		return err
 	}
 	if err := c.checkLinks(needs); err != nil {
 		return err
 	}
-	isComing := func(f File) bool { return slices.Contains(r.Coming, filepath.Clean(f.Path)) }
 	needs.Files, needs.ReadOnlyFiles = slices.DeleteFunc(needs.Files, isComing), slices.DeleteFunc(needs.ReadOnlyFiles, isComing)
 	needs.Origin.forget(r.Coming)
 	offer, err := r.Pins.try(c, r.Rules, needs.offer(), r.planned)
@@ -103,7 +105,7 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 	if disks, err = c.CheckFiles(offer.AllFiles()); err != nil {
 		return offer, disks, err
 	}
-	if err := c.checkSurroundings(offer.Running, offer.Persistent, offer.Origin.Surroundings); err != nil {
+	if err := c.checkSurroundings(offer.Running, offer.Persistent, offer.Origin.Surroundings, slices.Concat(offer.ReadOnlyFiles, offer.Origin.Images)); err != nil {
 		return offer, disks, err
 	}
 	if err := r.checkImages(c, offer.Origin); err != nil {

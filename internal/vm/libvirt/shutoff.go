@@ -131,7 +131,7 @@ func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) stri
 		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
 	}
 	_, err = s.Firmware.unpack(c.daemon, definition)
-	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkOwnsVariables(text), c.checkSurroundings("", text, s.Origin.Surroundings), r.checkImages(c, s.Origin))
+	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkOwnsVariables(text), c.checkSurroundings("", text, s.Origin.Surroundings, s.Origin.Images), r.checkImages(c, s.Origin))
 }
 
 // hostWithCopies reads the headers of images that do not have their names yet.

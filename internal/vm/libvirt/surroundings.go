@@ -71,11 +71,12 @@ func (c *Conn) surroundingsOf(running, persistent string) (Surroundings, error) 
 	}
 }
 
-// checkSurroundings is for definitions that have been vetted.
-func (c *Conn) checkSurroundings(running, persistent string, source Surroundings) error {
+// checkSurroundings is for definitions that have been vetted. It passes over a backing file that
+// the caller proves by its contents, since each host may have its own copy of that.
+func (c *Conn) checkSurroundings(running, persistent string, source Surroundings, proved []File) error {
 	return c.eachDependency(running, persistent, func(host surveyor, d dependency) error {
 		theirs, needed := source[d.String()]
-		if !needed {
+		if !needed || d.isBase && slices.ContainsFunc(proved, func(f File) bool { return f.Path == d.name && f.Digest != "" }) {
 			return nil
 		}
 		ours, err := host.lookUp(d)
