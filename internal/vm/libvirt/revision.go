@@ -38,8 +38,10 @@ const (
 // transientPrefix begins the Digest of a transient domain.
 const transientPrefix = "transient-"
 
-// guestsOwn matches what changes in a running domain's definition without an edit.
-var guestsOwn = regexp.MustCompile(`(?s) state='(dis)?connected'| tray='\w+'|<current(Memory)? .*?</|<clock .*?>|\s*<mirror .*?</mirror>`)
+// guestsOwn matches what changes in a running domain's definition without an edit. A new daemon drops
+// the alias of a controller whose model is none.
+var guestsOwn = regexp.MustCompile(`(?s) state='(dis)?connected'| tray='\w+'|<current(Memory)? .*?</|<clock .*?>|\s*<mirror .*?</mirror>|` +
+	`model='none'(/>|>\s*<alias [^>]*>\s*</controller>)`)
 
 // transientDigest takes the daemon's file of a running domain's state. It is empty if that has no definition.
 func transientDigest(status []byte) string {

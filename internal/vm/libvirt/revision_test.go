@@ -13,6 +13,7 @@ func TestOnlyAnEditChangesATransientDomainsDigest(t *testing.T) {
     <target dev='sda' bus='sata'/>
     <target type='virtio' state='connected'/>
     <link state='up'/>
+    <controller type='usb' index='0' model='none'/>
   </domain>`
 	for _, test := range []struct {
 		from, to string
@@ -24,6 +25,8 @@ func TestOnlyAnEditChangesATransientDomainsDigest(t *testing.T) {
 		{"'sata'", "'sata' tray='open'", false},
 		{"'sata'/>", "'sata'/>\n<mirror job='copy'>\n<source/>\n</mirror>", false},
 		{"connected", "disconnected", false},
+		{"'none'/>", "'none'>\n  <alias name='usb'/>\n</controller>", false}, // bug 1001
+		{"'none'", "'qemu-xhci'", true},
 		{"sda", "sdb", true},
 		{"'up'", "'down'", true},
 	} {
