@@ -604,6 +604,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
 | [Bug 800: a restart boots a domain's replaced image](bug-800-a-restart-boots-a-replaced-image.md) | Fixed. |
 | [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed in part. |
+| [Bug 869: a reboot boots an old definition's image](bug-869-an-old-definition.md) | Fixed. |
+| [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
 | [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
@@ -697,6 +699,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed. |
 | [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed. |
 | [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
+| [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
+| [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
+| [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
 
 ## Writing an entry
 

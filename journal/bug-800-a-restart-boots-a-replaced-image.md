@@ -15,9 +15,7 @@ once the guest is off, before it copies or boots anything. If a path leads elsew
 
 **That fix left sound domains off (bug 871).** An independent review had a hook of libvirt's unmount the volume, and a backup delete its overlay during the shutdown. The check now passes over a file that is missing, or that the next boot does not name.
 
-**An old definition (bug 869).** After a snapshot, an operator defined the earlier XML again, and a reboot booted the base without the overlay's writes. The first check now refuses a next boot that has a disk's base in that disk's place.
-`TestARebootKeepsTheWritesOfABackupsOverlay` covers both.
-A `<transient/>` disk is exempt, since its overlay is meant to be dropped. An old definition that is made during the shutdown still boots the base, as an independent review showed. No marked test shows that.
+The same two checks look for [an old definition](bug-869-an-old-definition.md).
 
 **Cost.** Two more calls to the agent for each reboot. A backing file that was replaced by an equal copy is refused too, and needs `ferry vm stop` and `ferry vm start`.
 

@@ -8,7 +8,7 @@
 
 **What stays.** A domain that is undefined and gets such a snapshot before the next save still counts as persistent. A guest can also end by itself during the reading. Either start is refused, and boots no old image.
 
-**Cost.** Such a stop waits for up to two minutes, and is then refused.
+**Cost.** Such a stop waits for up to two minutes, and is then refused [unless it is forced](bug-1000-a-forced-stop-and-a-stalled-share.md).
 
 **Test.** `TestAStopKeepsTheSnapshotOfATransientDomain`.
 

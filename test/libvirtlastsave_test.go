@@ -3,6 +3,8 @@ package test
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -37,4 +39,47 @@ func TestATransientDomainStartsAgainOnceItsCDIsBack(t *testing.T) {
 	l.expect(0, "vm stop db --force")
 	here.sh("mv %s.away %[1]s", cd)
 	l.expect(0, "vm start db")
+}
+
+// Bug 1000. The share has only the domain's CD.
+func TestAForcedStopKeepsATransientDomainWhoseShareHasStalled(t *testing.T) {
+	for name, title := range map[string]string{"unedited": "old", "edited": "new"} {
+		t.Run(name, func(t *testing.T) {
+			l, here, _ := newLibvirtLab(t)
+			disks := diskXML(l.localImage(here), "raw", "vda", "") + `<disk type='file' device='cdrom'><source file='` + l.image("cd.iso", 'B') +
+				`'><seclabel model='dac' relabel='no'/></source><target dev='hdc'/><readonly/></disk>`
+			here.sh("virsh create /dev/stdin <<'END'\n%s\nEND\nvirsh desc db --title old", domainXML("db", disks))
+			l.expect(0, "vm adopt db --at "+here.name)
+			l.awaitDefinition("db", func(p libvirt.Portable) bool {
+				return p.Transient && p.Log.Mark != "" && strings.Contains(p.Definition, "<title>old")
+			})
+
+			l.freeze(l.server)
+			defer syscall.Kill(l.server, syscall.SIGCONT)
+			here.kill(here.pids(l.bin)...)
+			here.sh("virsh desc db --title %s", title)
+			here.startAgent()
+			l.eventuallySays("vm list db", "running")
+			l.expect(0, "vm stop db --force")
+			if here.succeeds("virsh list --name | grep -x db") {
+				t.Fatal("db still runs")
+			}
+			syscall.Kill(l.server, syscall.SIGCONT)
+			l.expect(0, "vm start db")
+			here.sh("virsh desc db --title | grep -x %s; virsh domblklist db | grep cd.iso", title)
+		})
+	}
+}
+
+// Bug 1002.
+func TestAnUndefinedDomainStartsAgainWithTheDisksThatItHadLast(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	here.sh("virsh undefine db; virsh attach-disk db %s vdb", l.image("added.raw", 'B'))
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Transient && p.Log.Mark != "" })
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "vm start db")
+	if !here.hasSecondDisk() {
+		t.Error("db has lost a disk")
+	}
 }

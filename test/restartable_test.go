@@ -74,3 +74,29 @@ func TestARebootKeepsTheWritesOfABackupsOverlay(t *testing.T) {
 	}
 	here.awaitTicks("db")
 }
+
+// Bug 869.
+func TestNoRebootBootsAnOldDefinitionThatWasMadeDuringItsShutdown(t *testing.T) {
+	const snapshot = "virsh snapshot-create-as db new --disk-only --no-metadata"
+	for name, test := range map[string]struct{ before, during string }{
+		"an earlier snapshot": {snapshot, "true"},
+		"a snapshot":          {"true", snapshot},
+		"a block copy":        {"true", "virsh blockcopy db vda $PWD/db.new --transient-job --pivot"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, here, _ := newLibvirtLab(t)
+			here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+			here.sh("virsh dumpxml db --inactive >/run/old.xml; %s", test.before)
+			rebooted := make(chan result, 1)
+			go func() { rebooted <- l.try("vm", "reboot", "db", "--timeout", "5m") }()
+			l.eventually("the shutdown has begun", func() bool { return l.countInLogs("r0h0*", "has been told to shut down") > 0 })
+			here.sh("cd %s; %s; virsh dumpxml db --migratable >/run/new.xml; virsh define /run/old.xml; virsh destroy db", l.shared, test.during)
+			if r := <-rebooted; r.code == 0 || !strings.Contains(r.String(), "db.new") || here.succeeds("virsh list --name | grep -x db") {
+				t.Fatalf("the reboot has not stopped at the old definition: %v", r)
+			}
+			here.sh("virsh define /run/new.xml")
+			l.expect(0, "vm start db --at r0h0")
+			here.sh("virsh domblklist db | grep db.new")
+		})
+	}
+}

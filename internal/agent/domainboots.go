@@ -31,6 +31,13 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	if err != nil {
 		return reply[agentv1.ShowDefinitionResponse](nil, err)
 	}
+	if req.Msg.Outline {
+		p, about, err := a.domains.Outline(ctx, record.VM.Spec)
+		if err != nil {
+			return reply[agentv1.ShowDefinitionResponse](nil, err)
+		}
+		return reply(&agentv1.ShowDefinitionResponse{Definition: packDefinition(p, about), StorageHasStalled: about.Stalled}, nil)
+	}
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
 	answer := &agentv1.ShowDefinitionResponse{Version: version}
 	if req.Msg.ToRestart {
@@ -46,6 +53,11 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	} else if err != nil {
 		return reply(answer, err)
 	}
+	answer.Definition = packDefinition(p, about)
+	return reply(answer, nil)
+}
+
+func packDefinition(p libvirt.Portable, about libvirt.Portability) *agentv1.Definition {
 	d := &agentv1.Definition{
 		Domain: describeDomain(libvirt.Description{Definition: about.Definition, Status: libvirt.Running}), Packed: p.Pack(),
 		Obstacle: about.Obstacle, Loss: about.Loss, LocalDisks: len(p.LocalFiles) > 0, LocalTpm: about.LocalTPM, TpmIsPacked: about.PackedTPM,
@@ -54,8 +66,7 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	if len(d.Packed) > libvirt.MaxPortableBytes {
 		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)
 	}
-	answer.Definition = d
-	return reply(answer, nil)
+	return d
 }
 
 // arrivalInterval is how often checkRestartable looks at disks that have just arrived.

@@ -4661,7 +4661,9 @@ type ShowDefinitionRequest struct {
 	// The ledger's Definition.packed, from this host. It is for a host that no longer has the definition.
 	Saved []byte `protobuf:"bytes,5,opt,name=saved,proto3" json:"saved,omitempty"`
 	// The domain is to be shut down and booted again. Older agents ignore this.
-	ToRestart     bool `protobuf:"varint,20,opt,name=to_restart,json=toRestart,proto3" json:"to_restart,omitempty"`
+	ToRestart bool `protobuf:"varint,20,opt,name=to_restart,json=toRestart,proto3" json:"to_restart,omitempty"`
+	// Show only what the host knows without asking any storage. Older agents ignore this.
+	Outline       bool `protobuf:"varint,21,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4738,6 +4740,13 @@ func (x *ShowDefinitionRequest) GetToRestart() bool {
 	return false
 }
 
+func (x *ShowDefinitionRequest) GetOutline() bool {
+	if x != nil {
+		return x.Outline
+	}
+	return false
+}
+
 type ShowDefinitionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Left out: the host has none.
@@ -4747,6 +4756,8 @@ type ShowDefinitionResponse struct {
 	Refreshed []byte `protobuf:"bytes,3,opt,name=refreshed,proto3" json:"refreshed,omitempty"`
 	// With to_restart: why the domain could not boot again from the disks that it has open.
 	ObstacleToRestart string `protobuf:"bytes,20,opt,name=obstacle_to_restart,json=obstacleToRestart,proto3" json:"obstacle_to_restart,omitempty"`
+	// With outline: a share with one of the domain's images does not answer.
+	StorageHasStalled bool `protobuf:"varint,21,opt,name=storage_has_stalled,json=storageHasStalled,proto3" json:"storage_has_stalled,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -4807,6 +4818,13 @@ func (x *ShowDefinitionResponse) GetObstacleToRestart() string {
 		return x.ObstacleToRestart
 	}
 	return ""
+}
+
+func (x *ShowDefinitionResponse) GetStorageHasStalled() bool {
+	if x != nil {
+		return x.StorageHasStalled
+	}
+	return false
 }
 
 // A Definition is a domain as it would next boot. The ledger keeps one for each.
@@ -7261,7 +7279,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xb9\x01\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xd3\x01\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
@@ -7269,14 +7287,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05adopt\x18\x04 \x01(\bR\x05adopt\x12\x14\n" +
 	"\x05saved\x18\x05 \x01(\fR\x05saved\x12\x1d\n" +
 	"\n" +
-	"to_restart\x18\x14 \x01(\bR\ttoRestart\"\xdb\x01\n" +
+	"to_restart\x18\x14 \x01(\bR\ttoRestart\x12\x18\n" +
+	"\aoutline\x18\x15 \x01(\bR\aoutline\"\x8b\x02\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
 	"definition\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\x12'\n" +
 	"\trefreshed\x18\x03 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\trefreshed\x129\n" +
-	"\x13obstacle_to_restart\x18\x14 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\x11obstacleToRestart\"\xfc\x02\n" +
+	"\x13obstacle_to_restart\x18\x14 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\x11obstacleToRestart\x12.\n" +
+	"\x13storage_has_stalled\x18\x15 \x01(\bR\x11storageHasStalled\"\xfc\x02\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +

@@ -69,7 +69,7 @@ func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
 		if err := d.checkMayStartAgain(ctx, p); err != nil {
 			return outcome.Refusef("%s was left running, because it could not be started again: %s", vm.Name, outcome.MessageOf(err))
 		}
-	} else if err := d.saveBeforeStop(ctx, vm.VM); err != nil {
+	} else if err := d.saveBeforeStop(ctx, vm.VM, p.goal.Grace == 0); err != nil {
 		return err
 	}
 	if err := d.announceRestart(ctx, p); err != nil {

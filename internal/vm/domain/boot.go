@@ -84,6 +84,17 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 	return p, about, err
 }
 
+// Outline returns what this host needs in order to boot a running domain again. It waits for no storage.
+func (c Config) Outline(ctx context.Context, vm fleet.Spec) (p libvirt.Portable, about libvirt.Portability, err error) {
+	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+		if p, about, err = daemon.Outline(domain, c.Addr); err == nil && p.Transient {
+			_ = c.Adoptions().KeepTransient(vm.Domain.UUID, p.Definition) // a full drive must not hold up a stop
+		}
+		return err
+	})
+	return p, about, err
+}
+
 func (c Config) imageLogger() libvirt.ImageLogger {
 	return libvirt.ImageLogger{Agent: c.Addr, Dirs: c.Arrivals.GuestDirs, Adoptions: c.Adoptions()}
 }

@@ -112,6 +112,13 @@ leave_bridges() {
 		done
 }
 
+# A reboot must not boot older images than those with which the domain has ended, and libvirt is about to forget them.
+note_last_disks() {
+	definition=$(cat)
+	final=/run/libvirt/ferry-last-disks/$(printf '%s\n' "$definition" | uuid).xml
+	[ -f "$final" ] && printf '%s\n' "$definition" >"$final.ended" && mv "$final.ended" "$final" || true
+}
+
 if [ "$2/$3" = prepare/begin ]; then
 	id=$(uuid)
 	adopted=/etc/libvirt/ferry-adopted/$id
@@ -121,6 +128,8 @@ if [ "$2/$3" = prepare/begin ]; then
 	remove_image_log "$1"
 elif [ "$2/$3" = start/begin ]; then
 	leave_bridges
+elif [ "$2/$3" = stopped/end ]; then
+	note_last_disks
 elif [ "$1/$2" = -/start ]; then
 	show_parked_autostart
 	fail_sent_moves

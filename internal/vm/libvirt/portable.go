@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 
 	virt "github.com/digitalocean/go-libvirt"
 	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file takes a domain whose disks are shared to another host, without its memory.
@@ -49,35 +52,72 @@ type Portability struct {
 	NVRAMPath string // if that is local
 
 	TransientTPM bool // libvirt deletes its state when the domain ends
+	Stalled      bool // a share with one of its images does not answer; only Outline tells
 }
 
-// DescribePortable returns what another host needs in order to boot the domain, and what stands in
-// the way. agent is the address of this host's agent.
-func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portable, about Portability, err error) {
-	if p.Definition, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable); err != nil {
+// nextDefinition returns the definition for a domain's next boot. For a transient domain that is the running
+// one. The daemon goes on showing a definition that `virsh undefine` has deleted, which gets no later edit.
+func (c *Conn) nextDefinition(domain virt.Domain) (text string, transient bool, err error) {
+	persistent, err := c.DomainIsPersistent(domain)
+	if err != nil {
+		return "", false, err
+	}
+	flags := virt.DomainXMLSecure | virt.DomainXMLMigratable
+	if persistent != 0 {
+		flags |= virt.DomainXMLInactive
+	}
+	text, err = c.DomainGetXMLDesc(domain, flags)
+	return text, persistent == 0, err
+}
+
+// describeFromDaemon returns the part of a description that asks no storage.
+func (c *Conn) describeFromDaemon(domain virt.Domain) (p Portable, about Portability, err error) {
+	if p.Definition, p.Transient, err = c.nextDefinition(domain); err != nil {
 		return p, about, err
 	}
 	about.Definition, err = Parse(p.Definition)
-	active, errActive := c.DomainIsActive(domain)
-	persistent, errPersistent := c.DomainIsPersistent(domain)
 	saved, errSaved := c.DomainHasManagedSaveImage(domain, 0)
 	snapshots, errSnapshots := c.DomainSnapshotNum(domain, 0)
 	checkpoints, _, errCheckpoints := c.DomainListAllCheckpoints(domain, 1, 0)
-	if err := cmp.Or(err, errActive, errPersistent, errSaved, errSnapshots, errCheckpoints); err != nil {
+	if err := cmp.Or(err, errSaved, errSnapshots, errCheckpoints); err != nil {
 		return p, about, err
 	}
 	if saved != 0 || snapshots > 0 || len(checkpoints) > 0 {
 		about.Loss = "its saved memory, or libvirt's records of its snapshots or checkpoints"
 	}
-	p.Transient = persistent == 0
-	if p.Autostart, err = c.Autostart(domain); err != nil {
+	about.TransientTPM = p.Transient && slices.ContainsFunc(about.xml.Devices.TPMs, func(tpm libvirtxml.DomainTPM) bool {
+		return tpm.Backend != nil && tpm.Backend.Emulator != nil && tpm.Backend.Emulator.PersistentState != "yes"
+	})
+	p.Autostart, err = c.Autostart(domain)
+	return p, about, err
+}
+
+// Outline is DescribePortable without all that could wait for storage. It identifies no file, so no other host may boot from it.
+func (c *Conn) Outline(domain virt.Domain, agent netip.Addr) (p Portable, about Portability, err error) {
+	p, about, err = c.describeFromDaemon(domain)
+	running, errRunning := c.DomainGetXMLDesc(domain, 0) // which names the backing files too
+	shares, errShares := disk.ListShares()
+	if err := cmp.Or(err, errRunning, errShares); err != nil {
+		return p, about, err
+	}
+	about.Stalled = slices.ContainsFunc(slices.Sorted(maps.Values(pathsOfDisks(running))), shares.Stalls)
+	about.Obstacle = "its images could not be read when it was stopped, so it must first start on its own host"
+	p.Origin.Listeners, err = listenersOf(agent, "", p.Definition)
+	return p, about, err
+}
+
+// DescribePortable returns what another host needs in order to boot the domain, and what stands in
+// the way. agent is the address of this host's agent.
+func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portable, about Portability, err error) {
+	if p, about, err = c.describeFromDaemon(domain); err != nil {
 		return p, about, err
 	}
 	if p.Origin, err = c.originOf(domain, agent, "", p.Definition); err != nil {
 		return p, about, err
 	}
 	user, err := c.QEMUUser()
-	if err != nil {
+	active, errActive := c.DomainIsActive(domain)
+	if err := cmp.Or(err, errActive); err != nil {
 		return p, about, err
 	}
 	var errDevices, errFirmware error
@@ -164,9 +204,6 @@ func addTPM(user User, p *Portable, about *Portability, active bool) (err error)
 	if active {
 		p.Firmware.dropTPM(about.Definition)
 	}
-	about.TransientTPM = p.Transient && slices.ContainsFunc(about.xml.Devices.TPMs, func(tpm libvirtxml.DomainTPM) bool {
-		return tpm.Backend != nil && tpm.Backend.Emulator != nil && tpm.Backend.Emulator.PersistentState != "yes"
-	})
 	dir := TPMState(about.UUID())
 	states, _ := filepath.Glob(filepath.Join(dir, "*", "*.permall")) // the pattern is well formed
 	if len(states) == 0 || p.Transient {

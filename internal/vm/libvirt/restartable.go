@@ -21,14 +21,14 @@ import (
 // in the place of a disk that the guest is writing. QEMU may then hold the only true copy of that disk.
 //
 // The caller numbers the domain's runs. Once a run that has passed this check has ended, the
-// check fails if one of those disks has been replaced since.
+// check fails if one of those disks has been replaced since, or if the definition now names an older image.
 func (c *Conn) CheckRestartable(domain virt.Domain, run uint32) error {
 	if active, err := c.DomainIsActive(domain); err != nil && !virt.IsNotFound(err) {
 		return err
 	} else if active == 0 {
 		return c.checkLastDisks(domain, run)
 	}
-	text, errText := c.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
+	text, _, errText := c.nextDefinition(domain)
 	next, errNext := Parse(text)
 	running, errRunning := c.Definition(domain)
 	user, errUser := c.QEMUUser()
@@ -41,7 +41,7 @@ func (c *Conn) CheckRestartable(domain virt.Domain, run uint32) error {
 		return fmt.Errorf("its next boot would fail: %w", err)
 	}
 	files, err := c.pathsOf(c.withWritableDisks(running, kept))
-	if err := cmp.Or(err, c.checkKeepsOverlays(running, kept)); err != nil {
+	if err := cmp.Or(err, c.checkKeepsLatestImages(running, running, kept)); err != nil {
 		return err
 	}
 	for i, file := range files {
@@ -55,14 +55,21 @@ func (c *Conn) CheckRestartable(domain virt.Domain, run uint32) error {
 			files[i].Inode = stat.Ino
 		}
 	}
-	return c.daemon.noteLastDisks(domain, lastDisks{run, Disks{Files: files, User: user}})
+	if text, err = running.xml.Marshal(); err != nil {
+		return err
+	}
+	return c.daemon.noteLastDisks(domain, lastDisks{run, text, Disks{Files: files, User: user}})
 }
 
 // lastDisks are those that a run of a domain had open when it was last checked.
 type lastDisks struct {
-	Run uint32 `json:"run"`
+	Run        uint32 `json:"run"`
+	Definition string `json:"definition"`
 	Disks
 }
+
+// finalSuffix follows lastDisksPath. The hook overwrites that file with the running definition as the domain ends.
+const finalSuffix = ".xml"
 
 func (d Daemon) lastDisksPath(domain virt.Domain) string {
 	return filepath.Join(filepath.Dir(string(d)), "ferry-last-disks", uuid.UUID(domain.UUID).String())
@@ -71,7 +78,7 @@ func (d Daemon) lastDisksPath(domain virt.Domain) string {
 func (d Daemon) noteLastDisks(domain virt.Domain, last lastDisks) error {
 	path := d.lastDisksPath(domain)
 	text, _ := json.Marshal(last) // of plain fields, so it cannot fail
-	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, text))
+	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path+finalSuffix, []byte(last.Definition)), durable.WriteFile(path, text))
 }
 
 // checkLastDisks passes over a file that the next boot does not name, and one that is missing. A hook of
@@ -93,7 +100,32 @@ func (c *Conn) checkLastDisks(domain virt.Domain, run uint32) error {
 			return cmp.Or(err, fmt.Errorf("%s has been replaced while the guest shut down, and may lack its writes; put the domain's own disk back at that path", file.Path))
 		}
 	}
-	return nil
+	return c.checkLastDefinition(domain, last)
+}
+
+// checkLastDefinition passes over a disk whose last image has been deleted, as after a block commit.
+func (c *Conn) checkLastDefinition(domain virt.Domain, last lastDisks) error {
+	next, errNext := c.Definition(domain)
+	if virt.IsNotFound(errNext) || last.Definition == "" { // a transient domain's ImageLog is checked instead
+		return nil
+	}
+	text, errText := os.ReadFile(c.daemon.lastDisksPath(domain) + finalSuffix)
+	final, errFinal := Parse(string(text))
+	earlier, errEarlier := Parse(last.Definition)
+	if err := cmp.Or(errNext, errText, errFinal, errEarlier); err != nil {
+		return err
+	}
+	var kept []string
+	for _, drive := range next.xml.Devices.Disks {
+		path, _ := c.pathOf(drive.Source) // the boot cannot find it either
+		kept = append(kept, path)
+	}
+	final.xml.Devices.Disks = slices.DeleteFunc(final.xml.Devices.Disks, func(drive libvirtxml.DomainDisk) bool {
+		path, _ := c.pathOf(drive.Source) // likewise
+		_, err := last.User.stat(path)
+		return errors.Is(err, os.ErrNotExist)
+	})
+	return c.checkKeepsLatestImages(earlier, final, kept)
 }
 
 // mayBootFrom is for a domain that is shut off. It is true of a transient one, which libvirt has forgotten.
@@ -106,16 +138,26 @@ func (c *Conn) mayBootFrom(domain virt.Domain, path string) bool {
 	return err != nil || slices.ContainsFunc(images, func(f File) bool { return f.Path == path })
 }
 
-// checkKeepsOverlays fails if the next boot would open a base of a disk that the guest writes, in that disk's place.
-func (c *Conn) checkKeepsOverlays(running *Definition, kept []string) error {
+// checkKeepsLatestImages fails if the next boot would open an older image in the place of one that the
+// guest writes. That is one of its bases, or the image that the disk had earlier in the same run.
+func (c *Conn) checkKeepsLatestImages(earlier, running *Definition, kept []string) error {
 	for _, drive := range running.xml.Devices.Disks {
 		top, _ := c.pathOf(drive.Source) // one that cannot be found is not kept
 		if drive.ReadOnly != nil || drive.Transient != nil || slices.Contains(kept, top) {
 			continue
 		}
+		var older []*libvirtxml.DomainDiskSource
 		for layer := drive.BackingStore; layer != nil; layer = layer.BackingStore {
-			if base, _ := c.pathOf(layer.Source); base != "" && slices.Contains(kept, base) {
-				return fmt.Errorf("its next boot would open %s, which lacks the guest's writes to %s; name that overlay with virsh edit", base, top)
+			older = append(older, layer.Source)
+		}
+		for _, was := range earlier.xml.Devices.Disks {
+			if top != "" && was.Target != nil && drive.Target != nil && was.Target.Dev == drive.Target.Dev {
+				older = append(older, was.Source)
+			}
+		}
+		for _, source := range older {
+			if path, _ := c.pathOf(source); path != "" && slices.Contains(kept, path) {
+				return fmt.Errorf("its next boot would open %s, which lacks the guest's writes to %s; name that image with virsh edit", path, top)
 			}
 		}
 	}
