@@ -51,3 +51,16 @@ func TestNoHostIsFencedThatHasJustAnswered(t *testing.T) {
 		r.wantBoots("db@r0h0")
 	})
 }
+
+// Bug 1040. The host of db answers, and is not declared down, until that of web is probed.
+func TestAFenceProbesAHostThatFallsSilentDuringItsProbes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --memory 8MiB")
+	r.expect(0, "vm create web --at r0h1 --memory 8MiB")
+	r.setDead("r0h1", true)
+	r.expect(0, "host down r0h1")
+	r.killAgentDuringProbes("r0h0", "10.0.0.1")
+	r.expect(3, "vm start db web --fenced", "r0h0 is not powered off")
+	r.wantBoots("db@r0h0 web@r0h1")
+}

@@ -57,23 +57,29 @@ func (p *Prover) checkFence(ctx context.Context, names []string, destination str
 		}
 	}
 	p.Fleet.Ask(ctx, slices.Sorted(maps.Keys(held))...)
-	var silent []inventory.Host
-	for _, h := range p.Fleet.HostsWhere(func(h *inventory.Host) bool {
-		return h.HasAgent() && (held[h.Name] != nil || mayRunAnywhere && !h.Vouched)
-	}) {
-		hasCopy := slices.ContainsFunc(held[h.Name], func(vm string) bool { return h.Report.CopyOf(vm) != nil })
-		if !h.Report.Answered() {
-			silent = append(silent, h)
-			continue
+	for probed := map[string]bool{}; ; { // probes take seconds, in which another host may fall silent
+		var silent []inventory.Host
+		for _, h := range p.Fleet.HostsWhere(func(h *inventory.Host) bool {
+			return h.HasAgent() && (held[h.Name] != nil || mayRunAnywhere && !h.Vouched)
+		}) {
+			hasCopy := slices.ContainsFunc(held[h.Name], func(vm string) bool { return h.Report.CopyOf(vm) != nil })
+			if !h.Report.Answered() {
+				if !probed[h.Name] {
+					silent, probed[h.Name] = append(silent, h), true
+				}
+				continue
+			}
+			// If one of these missed its next poll, the command would take it for powered off.
+			if hasCopy && h.Name == destination {
+				return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, names[0])
+			} else if h.Down && (hasCopy || mayRunAnywhere && !h.Vouched) {
+				return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry host up %[1]s", h.Name)
+			}
 		}
-		// If one of these missed its next poll, the command would take it for powered off.
-		if hasCopy && h.Name == destination {
-			return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, names[0])
-		} else if h.Down && (hasCopy || mayRunAnywhere && !h.Vouched) {
-			return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry host up %[1]s", h.Name)
+		if err := p.CheckNoKernelAnswers(ctx, silent...); err != nil || len(silent) == 0 {
+			return err
 		}
 	}
-	return p.CheckNoKernelAnswers(ctx, silent...)
 }
 
 // CheckNoKernelAnswers fails if a machine answers at the address of any of these hosts.
