@@ -84,3 +84,14 @@ Two rules were wrong: one did not know that a store which has lost nothing now r
 
 - About half of the first failures were the rules' own. Most came from a command that was repeated across a restore or an election, and so took effect later than the rules assumed.
 - The first defects that it found were in the events, which had been added an hour before and had passed a lab test. Waiting for the store before a move looked harmless, and made every duration that had been worked out before the wait too long.
+
+## Seeds that fail for no defect of the controller
+
+These were traced at dd4ff6cf. The rules have not been changed for them.
+
+| Seed | The rule says | What happened |
+| --- | --- | --- |
+| 220 | A drain was accepted without `--now`. | A leap of the clocks had opened another schedule's window 7 ms earlier, so the drain only finished a maintenance that had begun. The rule goes by the stored holds, which came 1 ms after the order. |
+| 5000000872 | A drain is partial, and its hosts are empty. | One of the hosts had a VM in doubt. The rule counts only running VMs. |
+| 8000001342 | A plan never ends, and no job is paused. | It needed room from a paused rollout's job, which the rule does not know of. The refusal says "1000h", and does not name that job. |
+| 5000000608, 5000001498, 5000002036 | The run is killed. | At 31e32474 each passes alone, after two to three minutes of CPU. Two were sampled, and were searching for room. Ten seeds share a limit of five minutes. |

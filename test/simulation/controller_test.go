@@ -127,6 +127,9 @@ type reflectors struct{ w *world }
 func (r reflectors) Unconfirmed(ctx context.Context, _ []location.Route, hosts []fleet.Host) (lagging []string) {
 	for {
 		time.Sleep(r.w.dice.between(time.Millisecond, 20*time.Millisecond))
+		if r.w.onConfirmation != nil {
+			r.w.onConfirmation()
+		}
 		lagging = nil
 		for _, record := range hosts {
 			if h := r.w.host(record.Name); !h.agent.alive() || h.cutFromReflectors > 0 {

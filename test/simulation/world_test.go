@@ -49,6 +49,8 @@ type world struct {
 	moves  []*move   // that have not ended
 	healed wait.News // when a fault ends
 
+	onConfirmation func() // unless it is nil, it is called as the reflectors confirm the routes
+
 	operator string // who gives the command under way
 	backup   backup
 	weather

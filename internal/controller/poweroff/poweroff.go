@@ -105,6 +105,9 @@ func (c *Checker) CheckNow(ctx context.Context, place string) (*ferryv1.CheckPow
 	blockers = append(blockers, senders.Blockers...)
 
 	// The hosts must have been there, and held, from the first question to the last.
+	if err := c.Fleet.Sync(ctx); err != nil {
+		return nil, err
+	}
 	hostsNow, err := c.Fleet.HostsOf(place)
 	if err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(err, ctx.Err())
