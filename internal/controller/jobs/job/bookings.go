@@ -169,6 +169,11 @@ func (s *State) Reserved(v *View) map[string]fleet.Bytes {
 func (s *State) Room(v *View, now time.Time) plan.Fleet {
 	s.health.ShowHealth(v.Fleet, now)
 	s.showHolds(v)
+	for name, edit := range v.edits { // any order
+		if edit.lifts { // until the store has that, the next leader would keep the hold
+			v.Fleet[name].SetHolds(edit.recorded)
+		}
+	}
 	for _, t := range s.booked(v) {
 		if h := v.Fleet[t.To]; h != nil {
 			groups := map[string]int{} // a copy, since the inventory shares the host's own

@@ -78,7 +78,7 @@ func (s *State) updateJobs(t turn) {
 			if added := j.addToDrain(t.view.VMs[name]); added {
 				s.tasks = nil
 			}
-			if task := j.ByVM[name]; j.IsDrain() && task != nil && !task.hasHome && !task.Over() {
+			if task := j.ByVM[name]; j.IsDrain() && task != nil && !task.hasHome && !task.Over() && !s.hasLeft(name, hosts[i]) {
 				task.hasHome = true
 				s.recordHome(j, name, t.view)
 			}

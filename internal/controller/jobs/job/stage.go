@@ -205,6 +205,12 @@ func (s *State) recordHome(j *Job, vm string, v *View) {
 	}
 }
 
+// hasLeft reports whether a move has taken the VM from the host, which its record may not show yet.
+func (s *State) hasLeft(vm, host string) bool {
+	t := s.moving[vm]
+	return t != nil && t.State == TaskCommitted && t.From == host
+}
+
 func (s *State) isReturningTo(host string) bool {
 	return slices.ContainsFunc(s.Live(), func(j *Job) bool { return j.IsReturn() && j.Has(host) })
 }
