@@ -69,7 +69,7 @@ func (m *Transfer) joinsItsGroup() bool { return m.Overrides.SharesRack || m.Ove
 
 // awaitsItsGroup reports whether a move with relaxed spread must wait for another VM of its group.
 // That other VM is bound for the same rack under stricter rules, and would be refused if this VM
-// arrived first.
+// arrived first. A copy that is made ahead never arrives, so it is awaited only until it has begun.
 func (f *flow) awaitsItsGroup() bool {
 	if !f.joinsItsGroup() {
 		return false
@@ -77,7 +77,8 @@ func (f *flow) awaitsItsGroup() bool {
 	for name := range f.to.rack.hosts { // any order
 		for _, other := range f.lane.node(name).arrivals {
 			stricter := !other.joinsItsGroup() || f.Overrides.SharesHost && !other.Overrides.SharesHost
-			if other.VM.Group == f.VM.Group && other.Job == f.Job && stricter && !f.Job.Ahead && other.from.CanSend() {
+			isToCome := !f.Job.Ahead || !other.started && !other.OnlyHoldsRoom() && other.Wave <= f.Wave
+			if other.VM.Group == f.VM.Group && other.Job == f.Job && stricter && isToCome && other.from.CanSend() {
 				return true
 			}
 		}
