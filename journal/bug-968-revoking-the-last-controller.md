@@ -11,7 +11,7 @@ A controller that served its own revocation could also report a refusal, and rec
 **Fix.** A controller does not revoke itself, and answers `unavailable`, so that any client asks the next. A revocation therefore succeeds only through another controller that still works.
 That alone failed its test now and then, in two ways. A revoked controller passed the store's denial on as a refusal, so the client asked no other. And for a moment it could still revoke the other controller,
 so it now first reads whether it has been revoked itself.
-Two revocations at the same instant, each through the other's controller, can still both succeed. Nothing guards a majority of the store's members, whose names the controllers do not know.
+Two revocations at the same instant, each through the other's controller, can still both succeed. [Bug 1023](bug-1023-revoking-the-stores-majority.md) is the same mistake for the store's members.
 
 **Cost.** A cluster with one controller must join a second before it revokes the first.
 

@@ -288,7 +288,7 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 			return nil, unavailable(err)
 		}
 	}
-	if err := s.Ledger.Revoke(ctx, holder); err != nil {
+	if err := s.revoke(ctx, holder); err != nil {
 		return nil, unavailable(err)
 	}
 	slog.Warn("revoked a certificate", "by", daemon.Caller(ctx).Name, "role", holder.Role, "name", holder.Name)
