@@ -49,7 +49,11 @@ groups:
           runbook: docs/runbook.md#the-memory-check-failed
 
       - alert: FerryFramesDropped
-        expr: rate(ferry_agent_dropped_frames_total{reason=~"hop_limit|port_full|port_gone|tunnel"}[5m]) > 1
+        # A stopped VM keeps its route, so its host counts the frames for it as not_here.
+        expr: >-
+          rate(ferry_agent_dropped_frames_total{reason=~"hop_limit|port_full|port_gone|tunnel"}[5m]) > 1
+          or (rate(ferry_agent_dropped_frames_total{reason="not_here"}[5m]) > 1
+          and ignoring (reason) max_over_time(ferry_agent_vms_stopped[5m]) == 0)
         for: 5m
         labels: {severity: page}
         annotations:

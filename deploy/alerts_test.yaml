@@ -43,6 +43,20 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 17}]}
 
+  - name: a wrong route pages, and neither a stopped VM nor one that has just started does
+    interval: 1m
+    input_series:
+      - {series: 'ferry_agent_dropped_frames_total{instance="wrong",reason="not_here"}', values: 0+6000x30}
+      - {series: 'ferry_agent_vms_stopped{instance="wrong"}', values: 0x30}
+      - {series: 'ferry_agent_dropped_frames_total{instance="stopped",reason="not_here"}', values: 0+6000x30}
+      - {series: 'ferry_agent_vms_stopped{instance="stopped"}', values: 1x30}
+      - {series: 'ferry_agent_dropped_frames_total{instance="started",reason="not_here"}', values: 0+6000x12 72000x17}
+      - {series: 'ferry_agent_vms_stopped{instance="started"}', values: 1x10 0x19}
+    promql_expr_test:
+      - expr: 'max by (instance) (max_over_time(ALERTS{alertname="FerryFramesDropped",alertstate="firing"}[30m]))'
+        eval_time: 30m
+        exp_samples: [{labels: '{instance="wrong"}', value: 1}]
+
   - name: five store members can spare one, and not two
     interval: 1m
     input_series:

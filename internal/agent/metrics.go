@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -64,6 +65,9 @@ func measureCopies(registry *prometheus.Registry, vms *localvm.Host) {
 	gauge("ferry_agent_vms_running", "VMs that run on this host.", func(s localvm.State) bool { return s.Gate == fleet.Running })
 	gauge("ferry_agent_vms_disk_error", "Guests here that are stopped because their storage is full or failing.", func(s localvm.State) bool { return s.DiskFault != "" })
 	gauge("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s localvm.State) bool { return s.InDoubt })
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "ferry_agent_vms_stopped", Help: "VMs that are shut down on this host."}, func() float64 {
+		return float64(len(slices.DeleteFunc(vms.KeptVMs(), func(vm fleet.VM) bool { return !vm.Stopped })))
+	})
 }
 
 func measureCompression(registry *prometheus.Registry, budget *compress.Budget) {
