@@ -29,7 +29,7 @@ func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequ
 		case req.Release && vm.State == ferryv1.InDoubt:
 			return outcome.StillInDoubt(name)
 		case req.Release && vm.Move.UnderWay():
-			return outcome.StillMoving(vm.VM)
+			return r.StillMoving(vm.VM)
 		case req.Release && vm.Rebooting && r.answers(vm.Host):
 			return outcome.Refusef("%s is being rebooted, and a release would leave it shut off\n  try: repeat this command once it runs again; or first run ferry vm stop %[1]s", name)
 		case req.Release && vm.Attached() && r.Fleet.HasRestarted(vm.VM):

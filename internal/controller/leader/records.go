@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -56,6 +57,25 @@ func (t *Term) OwnerSilent(vm fleet.VM) error {
 	return outcome.Failf(`%s belongs to %s, whose agent does not answer, so Ferry cannot tell whether it runs
   try: start that agent, and repeat this command
   If %[2]s is powered off: ferry host down %[2]s, and then ferry vm start %[1]s --fenced boots it on another host.`, vm.Name, vm.Host)
+}
+
+// StillMoving is the refusal for a VM whose move is open.
+func (t *Term) StillMoving(vm fleet.VM) error {
+	if why := t.WhyMoveCannotEnd(vm); why != "" {
+		return outcome.Refusef("%s", why)
+	}
+	return outcome.Refusef("%s is moving from %s to %s; wait for the move to end, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
+}
+
+// WhyMoveCannotEnd gives the reason and the cure if a VM's open move has lost its source's copy, and
+// its destination is silent. Neither waiting nor cancelling ends such a move. Otherwise it returns "".
+func (t *Term) WhyMoveCannotEnd(vm fleet.VM) string {
+	from, _ := t.Fleet.Host(vm.Host)
+	to, _ := t.Fleet.Host(vm.Move.To)
+	if !vm.Move.UnderWay() || !from.Report.Answered() || from.Report.CopyOf(vm.Name) != nil || !to.Report.Silent() || to.Down {
+		return ""
+	}
+	return fmt.Sprintf("%s has no copy of %s, which may be running on %s, whose agent does not answer\n  try: %s", vm.Host, vm.Name, to.Name, inventory.Revive(to.Name))
 }
 
 // PermitToRun issues a permit that outranks any which the store has forgotten, whatever the clock says.

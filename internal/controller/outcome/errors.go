@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Errorf returns an error with one of the API's codes.
@@ -55,11 +54,6 @@ func MessageOf(err error) string {
 // StillInDoubt is the refusal for a VM that is in doubt.
 func StillInDoubt(vm string) error {
 	return Refusef("%s is in doubt: the destination of its move vanished\n  try: ferry recover %[1]s", vm)
-}
-
-// StillMoving is the refusal for a VM whose move is open.
-func StillMoving(vm fleet.VM) error {
-	return Refusef("%s is moving from %s to %s; wait for the move to end, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
 }
 
 // ErrRecordChanged means that another writer was first.

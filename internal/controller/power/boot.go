@@ -258,6 +258,9 @@ func (d *Driver) awaitCopy(ctx context.Context, p *pursuit) (err error) {
 			return outcome.StillInDoubt(p.vm.Name)
 		}
 		if time.Now().After(until) || !wait.For(ctx, leader.ReportsInterval) {
+			if why := d.WhyMoveCannotEnd(p.vm.VM); why != "" {
+				return outcome.Failf("%s was moving, and no host says that it runs now\n  %s", p.vm.Name, why)
+			}
 			return outcome.Failf("%s was moving, and no host says that it runs now\n  try: check `ferry vm list %[1]s`, and repeat this command", p.vm.Name)
 		}
 	}

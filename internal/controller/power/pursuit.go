@@ -283,7 +283,7 @@ func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
 		case lifecycle.InDoubt:
 			err = outcome.StillInDoubt(name)
 		case lifecycle.Moving:
-			err = outcome.StillMoving(p.vm.VM)
+			err = d.StillMoving(p.vm.VM)
 		case lifecycle.Silent:
 			err = d.OwnerSilent(p.vm.VM)
 		case lifecycle.RunsElsewhere:

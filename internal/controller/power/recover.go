@@ -47,6 +47,8 @@ func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now.VM, now.State), LostWrites: gaveUp}, err
 	case ferryv1.Runs(vm.State):
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
+	case vm.State == ferryv1.Moving && d.WhyMoveCannotEnd(vm.VM) != "":
+		return nil, d.StillMoving(vm.VM)
 	case vm.Hypervisor == fleet.Libvirt && (req.Boot || vm.State == ferryv1.Lost || vm.State == ferryv1.Stopped):
 		return nil, d.onlyLibvirtBoots(vm)
 	case vm.State == ferryv1.Stopped:
@@ -86,14 +88,11 @@ func (d *Driver) askForChoice(vm inventory.VM, fenced bool) error {
 
 // notRecoverable is the refusal for a VM that is moving, or whose state is unknown.
 func (d *Driver) notRecoverable(vm inventory.VM) error {
-	to, _ := d.Fleet.Host(vm.Move.To)
 	switch host, _ := d.Fleet.Host(vm.Host); {
 	case host.Report.Silent():
 		return d.OwnerSilent(vm.VM)
 	case fleet.Gate(host.Report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return outcome.Refusef("the keeper of %s on %s does not answer, and the VM may run there\n  try: see \"A keeper does not answer\" in the runbook", vm.Name, vm.Host)
-	case vm.State == ferryv1.Moving && host.Report.CopyOf(vm.Name) == nil && to.Report.Silent():
-		return outcome.Refusef("%s has no copy of %s, which may be running on %s, whose agent does not answer\n  try: %s", vm.Host, vm.Name, to.Name, inventory.Revive(to.Name))
 	case vm.State == ferryv1.Moving:
 		return outcome.Refusef("%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
 	}
