@@ -698,6 +698,13 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 991: a domain that names its base cannot go to a host that has it](bug-991-a-named-base.md) | Fixed. |
 | [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed. |
 | [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed. |
+| [Bug 1020: a rack is called safe as a host with a VM changes into it](bug-1020-a-host-joins-a-rack-during-its-check.md) | Fixed. |
+| [Bug 1021: a return takes a VM to a host that it had left before the drain](bug-1021-a-home-that-the-vm-had-left.md) | Fixed. |
+| [Bug 1022: a preparation with --ignore-spread would take 1000 hours](bug-1022-a-preparation-that-ignores-spread.md) | Fixed. |
+| [Bug 1023: a majority of the store's members can be revoked](bug-1023-revoking-the-stores-majority.md) | Fixed. |
+| [Bug 1024: a wrong route's drops do not page](bug-1024-a-wrong-route-does-not-page.md) | Fixed, on hosts without a stopped VM. |
+| [Bug 1025: the answers about a move that cannot end name no way on](bug-1025-a-move-that-cannot-end.md) | Fixed. |
+| [Bug 1026: a VM is created on a host whose undrain is not yet stored](bug-1026-a-boot-before-the-undrain-is-stored.md) | Fixed. |
 | [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
 | [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
 | [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
