@@ -15,6 +15,6 @@
 
 **Cost.** Such a domain is moved with `virsh`.
 
-**Test.** `cli.TestNoDomainThatRunsTheStoreIsAdopted` failed without the fix. `provision.TestAControllerDoesNotAdoptItsOwnDomain` covers the second refusal. No test runs a control plane in a domain, so the rest has no marked test.
+**Test.** `cli.TestNoDomainThatRunsTheStoreIsAdopted` failed without the fix. `provision.TestAControllerDoesNotAdoptItsOwnDomain` covers the second refusal. `cli.TestNoDomainThatHasAControllersAddressIsAdopted` is marked to fail. It shows the adoption, since no test runs a control plane in a domain.
 
 **Without the fix.** An independent review took the comparison of MACs out, and the second test failed. That test supplies the controller's cards itself. `TestNoDomainThatHasTheControllersCardIsAdopted` now gives a lab's controllers a domain's MAC, and fails if the adoption does not look.

@@ -13,6 +13,6 @@ A dry run first waits for such a source, until that has been silent for 10 s (`T
 
 **Cost.** A plan that is made without the source knows nothing of the disk. Its estimate leaves the copy out, and only the move finds that a destination lacks a shared disk, or room for a local one.
 
-**Test.** `TestADiskIsNotMissingUntilItsSourceHasSaidWhatItSends` failed without the fix, and passed 20 times under load with it.
+**Test.** `TestADiskIsNotMissingUntilItsSourceHasSaidWhatItSends` failed without the fix, and passed 20 times under load with it. `TestADrainChecksAGuestsDiskAlthoughItsAgentRestarts` is marked to fail for the cost.
 
 [Bug 864](bug-864-a-stopped-guest-with-a-large-mtu.md) was the same mistake for stopped guests.
