@@ -710,6 +710,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
 | [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
 | [Bug 1040: `--fenced` covers a host that fell silent during its probes](bug-1040-silent-during-the-probes.md) | Fixed. |
+| [Bug 1041: a restart that has ended keeps its room again](bug-1041-room-after-a-restart.md) | Fixed. |
 
 ## Writing an entry
 

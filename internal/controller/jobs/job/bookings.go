@@ -56,7 +56,7 @@ func (s *State) needsRoom(t *Task, v *View) bool {
 	// Once its move has settled, a VM counts at its destination by itself.
 	atSource := vm.Host == t.From
 	hostsKnown := v.Fleet[t.From] != nil && (t.To == "" || v.Fleet[t.To] != nil)
-	return atSource && hostsKnown
+	return atSource && hostsKnown && !t.wasRebooted // no drain shuts a VM down twice
 }
 
 // rebook brings the book up to date with the turn's VMs, and forgets those that no job wants.
