@@ -709,6 +709,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
 | [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
 | [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
+| [Bug 1003: an evacuation boots an old definition's image](bug-1003-an-evacuation-boots-an-old-definition.md) | Fixed for snapshots. |
+| [Bug 1004: a touched or absent CD keeps a dead host's domain off](bug-1004-a-touched-cd-stops-an-evacuation.md) | Fixed. |
+| [Bug 1005: a stopped transient domain cannot start once an image is replaced](bug-1005-a-transient-domains-replaced-image.md) | Fixed. |
+| [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Open. |
 | [Bug 1040: `--fenced` covers a host that fell silent during its probes](bug-1040-silent-during-the-probes.md) | Fixed. |
 | [Bug 1041: a restart that has ended keeps its room again](bug-1041-room-after-a-restart.md) | Fixed. |
 

@@ -11,6 +11,6 @@ Under that label, a real name counts as an operator's link, and stays.
 
 **Test.** `TestADiscardedCopyGivesNoDiskItsRealName` covers the keeper's rule. No test plays the race.
 
-**A lead.** In another such run, a running domain with three local qcow2 disks died after its source's libvirtd was killed. Its QEMU's log was not kept, and about 40 more kills did not repeat it. The cause is not known.
+**A lead.** In another such run, a running domain with three local qcow2 disks died after its source's libvirtd was killed. Its QEMU's log was not kept, and about 40 more kills did not repeat it. [Bug 1006](bug-1006-a-late-reply-kills-a-domain.md) may be the cause.
 
 **Without the fix.** An independent review took out the check for a discarded copy, and the test failed: the disk had both names.

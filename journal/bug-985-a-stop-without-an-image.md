@@ -6,6 +6,6 @@
 
 **Cause.** The stop saved a definition that listed the missing image as a file with no path, and every boot refused that.
 
-**Fix.** A missing read-only image is left out of the list, and its error keeps the domain on its host. A missing writable image is listed by its path. We did not test whether that domain can start again.
+**Fix.** A missing read-only image is left out of the list, and its error keeps the domain on its host. A missing writable image is listed by its path. That domain could not start again until [bug 1005](bug-1005-a-transient-domains-replaced-image.md) was fixed.
 
 **Test.** `TestATransientDomainStartsAgainOnceItsCDIsBack`. The review's script failed without the fix. Another review saw the test do so too: the start exited with 3.

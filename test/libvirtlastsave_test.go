@@ -3,6 +3,7 @@ package test
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,4 +83,43 @@ func TestAnUndefinedDomainStartsAgainWithTheDisksThatItHadLast(t *testing.T) {
 	if !here.hasSecondDisk() {
 		t.Error("db has lost a disk")
 	}
+}
+
+// Bugs 1003 and 1004.
+func TestAnEvacuationGoesByTheImagesThatADomainHadLast(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	cd := l.image("cd.raw", 'B')
+	here.adoptOther("touched", diskXML(l.image("touched.raw", 'A'), "raw", "vda", "")+diskXML(cd, "raw", "vdb", "<readonly/>"))
+	here.adoptOther("optional", diskXML(l.image("optional.raw", 'A'), "raw", "vda", "")+`<disk type='file' device='cdrom'><source file='`+cd+`.none' startupPolicy='optional'/><target dev='hdc'/><readonly/></disk>`)
+	here.adoptOther("db", "")
+	for _, name := range []string{"touched", "optional"} {
+		l.awaitDefinition(name, func(p libvirt.Portable) bool { return p.Log.Mark != "" })
+	}
+	here.sh(`touch -d @1000 %s; virsh dumpxml db --inactive >/run/old.xml; virsh snapshot-create-as db top --disk-only --no-metadata
+		virsh define /run/old.xml; virsh desc db --config --title last`, cd)
+	l.awaitDefinition("db", func(p libvirt.Portable) bool {
+		return strings.Contains(p.Definition, "<title>last") && p.Log.Mark != "" &&
+			here.succeeds("grep %s %s && sha256sum /etc/libvirt/qemu/db.xml | grep %s", p.Log.Mark, p.Log.Path, p.Log.Revision.Digest)
+	})
+	l.awaitDefinition("touched", func(p libvirt.Portable) bool {
+		return slices.ContainsFunc(p.Files, func(f libvirt.File) bool { return f.Modified == 1000e9 })
+	})
+	here.powerOff()
+	l.expect(1, "host evacuate r0h0 --fenced", "db.top")
+	there.awaitTicks("touched")
+	there.awaitTicks("optional")
+	l.expect(0, "vm start db --fenced --new-disk")
+}
+
+// Bug 1005.
+func TestAStoppedTransientDomainStartsFromACompactedImage(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	image := l.localImage(here)
+	here.adopt(diskXML(image, "raw", "vda", ""))
+	here.sh("virsh undefine db")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Transient && p.Log.Mark != "" })
+	l.expect(0, "vm stop db --force")
+	here.sh("cp --sparse=always %s %[1]s.new; mv %[1]s.new %[1]s", image)
+	l.expect(0, "vm start db")
+	here.awaitTicks("db")
 }

@@ -43,6 +43,7 @@ type definitionState struct {
 	libvirt.Marker
 	nvramPath      string
 	log            libvirt.ImageLog
+	files          []libvirt.File
 	needsLog       bool
 	described      uint64 // the version that log belongs to
 	version, saved uint64
@@ -111,12 +112,13 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 		needsLog := len(p.LocalFiles) == 0 || p.Transient
 		h.definitions.edit(vm.Name, func(d *definitionState) {
 			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
+			d.files = p.Files
 		})
 		if needsLog && log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
 		}
 	} else if errors.Is(err, domain.ErrNoDefinition) {
-		h.definitions.edit(vm.Name, func(d *definitionState) { d.log = libvirt.ImageLog{} })
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.log, d.files = libvirt.ImageLog{}, nil })
 	}
 	return p, about, version, err
 }
@@ -205,7 +207,7 @@ func (h *Host) keepWatchingDefinitions() {
 func (h *Host) keepCheckingImageLogs() {
 	for wait.For(h.ctx, logCheckInterval) {
 		for _, m := range h.config.Domains.Adoptions().All() {
-			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
+			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.log.HasChangedImage(d.files) || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
 				h.definitions.edit(m.Name, func(d *definitionState) { d.savedAt = time.Time{} })
 			}
 		}

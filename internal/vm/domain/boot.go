@@ -139,6 +139,9 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	if err != nil {
 		return err
 	}
+	if !reception.MayBeOutdated && c.isHome(vm, p, move) {
+		p = p.AtHome()
+	}
 	if c.Hook.IsSet() {
 		offered, err := c.forHook(ctx, Arrival{VM: vm, ShutOff: p.ShutOff, Paths: p.LocalFiles}, yetToCome)
 		if err != nil {
@@ -162,6 +165,12 @@ func (c Config) CheckRestartable(ctx context.Context, vm fleet.VM) error {
 	return c.withDaemon(ctx, vm.Spec, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		return daemon.CheckRestartable(domain, vm.Sequence)
 	})
+}
+
+// isHome reports whether a transient domain is to boot where it last ran, from the definition that it had there.
+func (c Config) isHome(vm fleet.Spec, p libvirt.Portable, move fleet.Move) bool {
+	kept, err := c.Adoptions().Transient(vm.Domain.UUID)
+	return err == nil && move.From == move.To && kept == p.Definition
 }
 
 func yetToCome(string) string { return "" }
@@ -209,6 +218,9 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	p, err := libvirt.Unpack(packed)
 	if err != nil {
 		return err
+	}
+	if c.isHome(vm, p, move) { // the controller has asked AdmitBoot, unless the operator has said --new-disk
+		p = p.AtHome()
 	}
 	if len(p.Devices) > 0 {
 		installing.Lock()

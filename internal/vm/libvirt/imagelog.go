@@ -52,6 +52,17 @@ func (l ImageLog) IsSpoilt() bool {
 	return mark != l.Mark || revision != l.Revision
 }
 
+// HasChangedImage reports whether one of the shared, read-only images that were described after Mark has been written or replaced.
+func (l ImageLog) HasChangedImage(files []File) bool {
+	return slices.ContainsFunc(files, func(f File) bool {
+		if !f.ReadOnly || f.Inode == 0 || f.Digest != "" {
+			return false
+		}
+		stat, err := l.user.stat(f.Path)
+		return err == nil && (stat.Ino != f.Inode || stat.Mtim.Nano() != f.Modified)
+	})
+}
+
 // switchEvents are QEMU's trace events for the opening of an image, and for a block job's pivot.
 var switchEvents = []string{"bdrv_open_common", "qmp_job_complete", "qmp_block_job_complete"}
 
@@ -127,6 +138,8 @@ func (h thisHost) checkImagesAreLatest(p Portable, d *Definition, fromEarlierHos
 	switch mark, err := h.user.lastMark(p.Log.Path); {
 	case fromEarlierHost:
 		doubt = "that definition is from before it came to its last host"
+	case p.StaleImage != "":
+		doubt = p.StaleImage
 	case p.Log.Mark == "":
 		doubt = "its QEMU kept no log of the images that it opened: " + cmp.Or(p.Log.Failure, "none was asked for")
 	case errors.Is(err, os.ErrNotExist):

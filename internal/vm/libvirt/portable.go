@@ -40,6 +40,9 @@ type Portable struct {
 	Devices    []HostDevice `json:"devices,omitzero"`
 	SharedTPM  bool         `json:"shared_tpm,omitzero"` // its state is on shared storage
 	Log        ImageLog     `json:"log,omitzero"`
+
+	// StaleImage says which of the definition's images lacks the running guest's writes, if one does.
+	StaleImage string `json:"stale_image,omitzero"`
 }
 
 // A Portability says what stands in the way of booting a domain on another host.
@@ -120,6 +123,15 @@ func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portabl
 	if err := cmp.Or(err, errActive); err != nil {
 		return p, about, err
 	}
+	if active != 0 && !p.Transient {
+		running, err := c.Definition(domain)
+		if err != nil {
+			return p, about, err
+		}
+		if stale := c.checkKeepsLatestImages(running, running, c.topImages(about.Definition)); stale != nil {
+			p.StaleImage = stale.Error()
+		}
+	}
 	var errDevices, errFirmware error
 	p.Firmware, errFirmware = c.firmwareState(about.Definition)
 	p.Devices, errDevices = hostDevices.of(about.Definition)
@@ -147,6 +159,9 @@ func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
 	var readOnly []string
 	for _, image := range images {
 		file, errFile := user.identify(image.Path, image.ReadOnly)
+		if image.Optional && image.ReadOnly && errors.Is(errFile, os.ErrNotExist) {
+			continue
+		}
 		shared, errShared := user.isShared(image.Path)
 		if isLocal := errFile == nil && file.Inode != 0 && !shared; isLocal && file.ReadOnly {
 			file.Digest, errFile = user.digest(file.Path, c.daemon.digests())
@@ -309,6 +324,13 @@ func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 	}
 	r.planned = append(r.planned, claimed)
 	return text, nil
+}
+
+// AtHome returns p for the host on which it was saved. That host boots from whatever is at the definition's
+// paths, as it would for a persistent domain.
+func (p Portable) AtHome() Portable {
+	p.Files, p.Origin.Surroundings = nil, nil
+	return p
 }
 
 // Edited is ShutOff.Edited.

@@ -115,17 +115,20 @@ func (c *Conn) checkLastDefinition(domain virt.Domain, last lastDisks) error {
 	if err := cmp.Or(errNext, errText, errFinal, errEarlier); err != nil {
 		return err
 	}
-	var kept []string
-	for _, drive := range next.xml.Devices.Disks {
-		path, _ := c.pathOf(drive.Source) // the boot cannot find it either
-		kept = append(kept, path)
-	}
 	final.xml.Devices.Disks = slices.DeleteFunc(final.xml.Devices.Disks, func(drive libvirtxml.DomainDisk) bool {
-		path, _ := c.pathOf(drive.Source) // likewise
+		path, _ := c.pathOf(drive.Source) // a volume may have been deleted
 		_, err := last.User.stat(path)
 		return errors.Is(err, os.ErrNotExist)
 	})
-	return c.checkKeepsLatestImages(earlier, final, kept)
+	return c.checkKeepsLatestImages(earlier, final, c.topImages(next))
+}
+
+func (c *Conn) topImages(d *Definition) (paths []string) {
+	for _, drive := range d.xml.Devices.Disks {
+		path, _ := c.pathOf(drive.Source) // a boot cannot find it either
+		paths = append(paths, path)
+	}
+	return paths
 }
 
 // mayBootFrom is for a domain that is shut off. It is true of a transient one, which libvirt has forgotten.
@@ -157,7 +160,7 @@ func (c *Conn) checkKeepsLatestImages(earlier, running *Definition, kept []strin
 		}
 		for _, source := range older {
 			if path, _ := c.pathOf(source); path != "" && slices.Contains(kept, path) {
-				return fmt.Errorf("its next boot would open %s, which lacks the guest's writes to %s; name that image with virsh edit", path, top)
+				return fmt.Errorf("its next boot would open %s, which lacks the guest's writes to %s; name that image in its definition", path, top)
 			}
 		}
 	}

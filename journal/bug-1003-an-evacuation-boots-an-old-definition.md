@@ -1,0 +1,15 @@
+# Bug 1003: an evacuation boots an old definition's image
+
+**Fixed for snapshots.** An independent review of disks and domains found it.
+
+**How it showed.** After a snapshot, an operator defined the earlier XML again. The host died, and its evacuation booted the base without the overlay's writes.
+
+**Cause.** Only a reboot compared the next boot's images with the running guest's ([bug 869](bug-869-an-old-definition.md)).
+
+**Fix.** Each save of a running domain's definition makes that comparison, and stores the result. A dead host's domain then stays off, and the refusal names both images. `--new-disk` boots it all the same.
+
+**Cost.** One more call to libvirt in each save.
+
+**What is left.** As in bug 869, an XML from before a block copy looks like a disk that was swapped on purpose, and still boots.
+
+**Test.** `TestAnEvacuationGoesByTheImagesThatADomainHadLast` failed without the fix.
