@@ -28,8 +28,8 @@ func (r *Roller) findReopener(ctx context.Context, place, claim string) (blocker
 			}
 		}
 		for _, h := range r.Fleet.Hosts(place) { // a terminal may yet put back a rollout that the store has lost
-			if len(h.Holds) == 1 && claim == "" {
-				if id := r.findForgottenCommand(h.Holds[0].Place); id != "" {
+			for _, hold := range h.Holds {
+				if id := r.findForgottenCommand(hold.Place); id != "" && claim == "" && !rollout.StaysClosedAfter(hold.Place, h.Holds, r.Jobs.Maintenances()) {
 					block(h.Name, id)
 				}
 			}

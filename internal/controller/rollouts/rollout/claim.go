@@ -103,12 +103,23 @@ func (s *State) WillReopen(place, claim string, v *View) (host string) {
 			continue
 		}
 		held, own := s.holdOn(rack)
-		staysClosed := held && !own || slices.ContainsFunc(h.Holds, func(hold fleet.Hold) bool { return hold.IsCordon() || hold.Place != rack.Name })
+		staysClosed := held && !own || StaysClosedAfter(rack.Name, h.Holds, v.Maintenances)
 		if !staysClosed {
 			return h.Name
 		}
 	}
 	return ""
+}
+
+// StaysClosedAfter reports whether a host with these holds still needs an operator's word to open, once a
+// rollout has reopened the rack. A maintenance whose return has been ordered ends by itself.
+func StaysClosedAfter(rack string, holds []fleet.Hold, maintenances []*ferryv1.Maintenance) bool {
+	return slices.ContainsFunc(holds, func(hold fleet.Hold) bool {
+		lasts := func(m *ferryv1.Maintenance) bool {
+			return m.Name == hold.Maintenance && m.Held && m.Stage != string(maintenance.Returning)
+		}
+		return hold.IsCordon() || hold.Place != rack && slices.ContainsFunc(maintenances, lasts)
+	})
 }
 
 // Renew notes that the holders of these claims are still running their commands.
