@@ -1,6 +1,6 @@
 # What the fixes since 8d6a4501 cost
 
-**Result.** No drain is slower by more than the runs differ, and the median silence is the same. The worst silence of a drain was longer in 9 of the 12 pairs of runs that recorded it, by up to 18 ms for stand-ins and 30 ms for emulated domains. Why is not known.
+**Result.** No drain is slower by more than the runs differ, and the median silence is the same. The worst silence of a drain was longer in 10 of the 12 pairs of runs that recorded it, by up to 18 ms for stand-ins and 30 ms for emulated domains. Why is not known.
 
 **Method.** `ferry lab run scenarios/NAME.yaml --judge safety`, on 32 vCPUs that ran nothing else. The two versions alternated, 8d6a4501 first. Each bug's entry says what its own fix costs.
 
