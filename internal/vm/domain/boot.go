@@ -139,8 +139,12 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	if err != nil {
 		return err
 	}
-	if !reception.MayBeOutdated && c.isHome(vm, p, move) {
-		p = p.AtHome()
+	if c.isHome(vm, p, move) {
+		c.Arrivals.Own, reception.Rules.Own = p.Definition, p.Definition
+		defer func() { reception.Rules.Own = "" }()
+		if !reception.MayBeOutdated {
+			p = p.AtHome()
+		}
 	}
 	if c.Hook.IsSet() {
 		offered, err := c.forHook(ctx, Arrival{VM: vm, ShutOff: p.ShutOff, Paths: p.LocalFiles}, yetToCome)
@@ -220,7 +224,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 		return err
 	}
 	if c.isHome(vm, p, move) { // the controller has asked AdmitBoot, unless the operator has said --new-disk
-		p = p.AtHome()
+		p, c.Arrivals.Own = p.AtHome(), p.Definition
 	}
 	if len(p.Devices) > 0 {
 		installing.Lock()

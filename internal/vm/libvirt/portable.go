@@ -69,7 +69,9 @@ func (c *Conn) nextDefinition(domain virt.Domain) (text string, transient bool, 
 	if persistent != 0 {
 		flags |= virt.DomainXMLInactive
 	}
-	text, err = c.DomainGetXMLDesc(domain, flags)
+	if text, err = c.DomainGetXMLDesc(domain, flags); err == nil && persistent == 0 {
+		text, err = withoutScratchOverlays(text)
+	}
 	return text, persistent == 0, err
 }
 

@@ -3,8 +3,10 @@ package libvirt
 import (
 	"errors"
 	"os"
+	"strings"
 
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // This file remembers the definition of an adopted domain that is transient, which libvirt forgets when the domain ends.
@@ -29,4 +31,21 @@ func (a Adoptions) Transient(id string) (string, error) {
 		return "", nil
 	}
 	return string(text), err
+}
+
+// withoutScratchOverlays takes a running definition. For each transient disk, that names the overlay
+// which libvirt has made for this run, and deletes at its end.
+func withoutScratchOverlays(text string) (string, error) {
+	const infix = ".TRANSIENT-"
+	if !strings.Contains(text, infix) {
+		return text, nil
+	}
+	return vet.Walk(text, func(p vet.Part) {
+		base := p.Child("backingStore")
+		if path := base.Child("source").Get("file"); p.Child("transient").Exists() && strings.HasPrefix(p.Child("source").Get("file"), path+infix) {
+			p.Child("source").Set("file", path)
+			p.Child("driver").Set("type", base.Child("format").Get("type"))
+			p.Remove("backingStore")
+		}
+	})
 }

@@ -1,6 +1,9 @@
 package vet
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // A Part is one element of a definition, as Walk finds it. The zero Part stands for a missing one.
 type Part struct {
@@ -21,6 +24,11 @@ func (p Part) Set(name, value string) {
 			p.element.attributes[i].value = value
 		}
 	}
+}
+
+// Remove takes out the children of that name.
+func (p Part) Remove(name string) {
+	p.element.children = slices.DeleteFunc(p.element.children, func(child *element) bool { return child.name == name })
 }
 
 // Text returns the element's text.

@@ -40,7 +40,7 @@ func (e outsideError) Error() string {
 
 // Disk fails unless a domain may have the image or the block device at a path.
 func (r Rules) Disk(host Host, path string, readOnly bool) error {
-	if err := (&checker{Rules: r, host: host}).image(path, readOnly); err != nil {
+	if err := (&checker{Rules: r, host: host}).image(path, readOnly); err != nil && r.Own == "" {
 		return fmt.Errorf("the domain's disk %w; add its directory to guest-dirs in this agent's configuration", err)
 	}
 	return nil

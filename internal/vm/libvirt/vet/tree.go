@@ -141,6 +141,9 @@ func (e *element) get(name string) string {
 
 // child returns the first of that name, or nil.
 func (e *element) child(name string) *element {
+	if e == nil {
+		return nil
+	}
 	if i := slices.IndexFunc(e.children, func(child *element) bool { return child.name == name }); i >= 0 {
 		return e.children[i]
 	}

@@ -22,6 +22,9 @@ type Rules struct {
 	// Allowed has more directories or files, for any use, and more elements, such as
 	// devices/filesystem. Nothing within such an element is checked. It also has what network.go asks for.
 	Allowed []string `json:"allowed,omitzero"`
+
+	// Own is a definition that this host's own libvirt has given, and that is to boot here again. It passes, and so do its disks.
+	Own string `json:"-"`
 }
 
 // A Host is where a definition is to run.
@@ -58,6 +61,9 @@ func (r Rules) Running(host Host, text string) (string, error) {
 
 // Persistent is Running for the definition with which the domain would next start.
 func (r Rules) Persistent(host Host, text string) (string, error) {
+	if r.Own != "" && text == r.Own {
+		return text, nil
+	}
 	return (&checker{Rules: r, host: host}).rewrite(text)
 }
 

@@ -1,0 +1,12 @@
+# Bug 994: a host refuses to boot its own transient domain
+
+Fixed. An independent review of domains found it. `ferry vm reboot` shut down a transient domain whose disk was in `/var/lib/libvirt/images`, or was itself transient. No command of Ferry's could then start it.
+
+libvirt forgets a transient domain, so its next boot uses the ledger's copy of the definition. The host vetted that copy as it vets a stranger's.
+
+A host already notes each transient definition that it describes. A boot on that same host now skips the vetting if the ledger's copy equals the note, byte for byte. Any other text is vetted as before, and so is one that a move hook has edited.
+If the host's drive was too full for the note, the boot is still refused, and names the setting that allows it.
+
+That was not enough for a transient disk. A running definition names the overlay that libvirt has made for it, which is gone at the next boot. The saved definition now names the image under that overlay.
+
+`TestATransientDomainBootsAgainOnItsOwnHostWhateverItHas` failed without the fix. It costs one read of a small file for each such boot.
