@@ -125,7 +125,7 @@ func (inv *Inventory) showPlaces(v *job.View, places []string) (vms []string) {
 func (inv *Inventory) showHost(v *job.View, name string, watches func(host, rack string) bool) {
 	switch h := inv.hosts[name]; {
 	case v.Fleet[name] != nil:
-	case h != nil && h.HasAgent() && (h.Memory > 0 || h.heldVMs || h.Cordoned || len(h.lostHolds) > 0 || watches != nil && watches(name, h.Rack)):
+	case h != nil && h.HasAgent() && (h.Memory > 0 || h.heldVMs || h.Cordoned || len(inv.missingHolds(h)) > 0 || watches != nil && watches(name, h.Rack)):
 		inv.show(h, v)
 	default:
 		v.GoneHosts = append(v.GoneHosts, name)
@@ -183,8 +183,8 @@ func (inv *Inventory) show(h *host, v *job.View) {
 	}
 	if h.forgotten {
 		v.Forgotten[h.Name] = true
-	} else if len(h.lostHolds) > 0 {
-		v.LostHolds[h.Name] = h.lostHolds
+	} else if missing := inv.missingHolds(h); len(missing) > 0 {
+		v.LostHolds[h.Name] = missing
 	}
 	if rack := h.report.RefusedRack; rack != "" && rack != h.Rack && inv.history.EverForgot() {
 		shown.Memory = 0 // its record may be from a backup, and the host in a rack that is being drained

@@ -53,7 +53,8 @@ type View struct {
 
 	// Forgotten has the hosts that have no record to edit, since the store was restored or wiped.
 	Forgotten map[string]bool
-	// LostHolds has, by host, the holds that the store lost when it was restored or wiped.
+	// LostHolds has, by host, the holds that the store lost when it was restored or wiped,
+	// and the cordons of a rack that the host has just joined.
 	LostHolds map[string][]fleet.Hold
 
 	// showHolds sets these, by host.
