@@ -51,7 +51,7 @@ var (
 )
 
 func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
-	status := &agentv1.StatusResponse{Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded, Run: a.h.runs}
+	status := &agentv1.StatusResponse{Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded, Run: a.h.runs, AfterStop: a.h.agentWasStopped}
 	if told := req.Msg.LedgerTimeNs; told != 0 && ctx.Err() == nil {
 		a.h.ledgerTime = told
 		a.h.toldTime = time.Now()

@@ -23,6 +23,8 @@ type host struct {
 	boots int    // before this one
 	off   bool
 
+	agentWasStopped bool // by a shutdown, at the end of its last run
+
 	slowLink fleet.Rate // unless zero, all that its link carries
 
 	// How many faults make each of these so.
@@ -72,6 +74,7 @@ func (h *host) startAgent() {
 // killAgent leaves the VMs running. Only a move whose source has let go outlives it.
 func (h *host) killAgent() {
 	h.agent.kill()
+	h.agentWasStopped = false
 	for _, m := range fleet.InOrder(h.moves) {
 		if m.stage == control.Staging && m.source == nil {
 			m.abort(errors.New("the agent was killed"))

@@ -387,6 +387,7 @@ func (w *world) recoverVMs(dice) {
 	list, _ := ask(w, ferryv1.FerryServiceClient.ListVMs, &ferryv1.ListVMsRequest{})
 	for _, vm := range list.GetVms() {
 		if vm.State == ferryv1.Lost || vm.State == ferryv1.InDoubt {
+			w.recovered = append(w.recovered, vm.Spec.Name)
 			tell(w, ferryv1.FerryServiceClient.RecoverVM, &ferryv1.RecoverVMRequest{Name: vm.Spec.Name, Boot: true})
 		}
 	}

@@ -75,7 +75,8 @@ func (w *world) orderRollout(d dice) {
 
 func (w *world) giveRollout(d dice, deadline time.Duration) *campaign {
 	c := &campaign{ran: map[string]int{}, running: map[string]bool{}, RolloutOrder: &ferryv1.RolloutOrder{
-		Id: fmt.Sprint(rolloutPrefix, len(w.campaigns)), All: true, AtOnce: int32(1 + d.IntN(2)), Deadline: durationpb.New(deadline), Command: "reboot", HardReset: true,
+		Id: fmt.Sprint(rolloutPrefix, len(w.campaigns)), All: true, AtOnce: int32(1 + d.IntN(2)), Deadline: durationpb.New(deadline), Command: "reboot",
+		HardReset: len(w.campaigns)%2 == 1,
 	}}
 	w.campaigns = append(w.campaigns, c)
 	// For the other rules, a rollout is a drain of every rack that may or may not be under way.
@@ -227,6 +228,7 @@ func (w *world) rebootRack(d dice, c *campaign, rack string, hosts []string) err
 		}
 		for _, name := range hosts {
 			w.host(name).powerOff()
+			w.host(name).agentWasStopped = !c.HardReset
 		}
 		wait.For(w.ctx, dark)
 		for _, name := range hosts {

@@ -23,6 +23,8 @@ type vmBook struct {
 	created  int
 	creating int             // calls under way
 	deleted  map[string]bool // an operator has tried to
+
+	recovered []string // those that an operator has tried to boot again
 }
 
 func newVMBook() vmBook { return vmBook{deleted: map[string]bool{}} }
@@ -114,7 +116,7 @@ const spreadSlack = time.Second
 func (w *world) checkArrival(on *host, c *vmCopy) {
 	vm := c.spec
 	w.note("%s runs on %s", vm.Name, on.Name)
-	if answer := w.saidSafe[on.Name]; answer != "" && (on.lie != claimsDoubt || c.move != nil) { // an operator boots a VM again on its host's word
+	if answer := w.saidSafe[on.Name]; answer != "" && (on.lie != claimsDoubt || c.move != nil || !slices.Contains(w.recovered, vm.Name)) { // an operator boots a VM again on its host's word
 		w.fail(ruleSafe, "%s has come to %s, after %s said safe", vm.Name, on.Name, answer)
 	}
 	for _, h := range w.hosts {
