@@ -719,6 +719,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Open. |
 | [Bug 1040: `--fenced` covers a host that fell silent during its probes](bug-1040-silent-during-the-probes.md) | Fixed. |
 | [Bug 1041: a restart that has ended keeps its room again](bug-1041-room-after-a-restart.md) | Fixed. |
+| [Bug 1061: a backup cannot be restored once every control machine is lost](bug-1061-lost-control-machines.md) | Fixed. |
+| [Bug 1062: a controller that is rebuilt from a copy admits revoked operators](bug-1062-a-copied-controller.md) | Fixed. |
+| [Bug 1063: a viewer reads a rollout's command at the store](bug-1063-a-command-in-the-store.md) | Fixed. |
 
 ## Writing an entry
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/install"
+	"github.com/tallowmere/ferry/internal/pki"
 )
 
 func init() { verbs = append(verbs, initCommand) }
@@ -27,6 +28,11 @@ share machines. Add hosts afterwards, with "ferry token" and "ferry join".
 Give a production store five members, so that one can restart while another is out for
 repair. With three, that stops every move until an operator steps in.
 
+If every control machine has been lost for good, run init with the old addresses and with
+--authority, naming a copy from after the latest rotation. Copy the directories, run
+"ferry store restore" on one member, and start the daemons. Hosts and people keep their
+certificates, and the daemons get new names.
+
 WARNING: DIR holds every key of the cluster. Lock it away or delete it afterwards.`,
 		Example: "  ferry init cluster --store 10.0.0.1,10.0.0.2,10.0.0.3,10.0.0.4,10.0.0.5 --controllers 10.0.0.1,10.0.0.2 --reflectors 10.0.0.2,10.0.0.3",
 		Args:    cobra.ExactArgs(1),
@@ -39,13 +45,23 @@ WARNING: DIR holds every key of the cluster. Lock it away or delete it afterward
 		cmd.MarkFlagRequired(name)
 	}
 	operator := cmd.Flags().String("operator", "admin", "your `name`, which the history shows beside your jobs")
+	kept := cmd.Flags().String("authority", "", "replace a cluster's lost control machines, given this `copy` of /etc/ferry/controller")
+	write := func(dir string) (map[netip.Addr][]pki.Role, error) {
+		if cmd.Flags().Changed("authority") {
+			return cluster.Rebuild(dir, *operator, *kept)
+		}
+		return cluster.Init(dir, *operator)
+	}
 	return asLocal(cmd, func(_ *cobra.Command, c *console, args []string) error {
 		dir := args[0]
-		machines, err := cluster.Init(dir, *operator)
+		machines, err := write(dir)
 		if err != nil {
 			return badInput(err)
 		}
 		return c.print(machines, func(w io.Writer) {
+			if *kept != "" {
+				fmt.Fprintln(w, "before you start the daemons below, run `ferry store restore` on one member")
+			}
 			for _, addr := range slices.SortedFunc(maps.Keys(machines), netip.Addr.Compare) {
 				fmt.Fprintf(w, "copy %s to %s on %s, and there run\n  systemctl enable --now %s\n",
 					filepath.Join(dir, addr.String()), install.ConfigDir, addr, install.Units(machines[addr]...))

@@ -6,6 +6,7 @@
 package install
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -81,11 +82,30 @@ const OperatorDir = "operator"
 // writes a directory for each address, to become ConfigDir on that machine, and
 // one for the first operator. It returns the daemons of each address.
 func (c Cluster) Init(dir, operator string) (map[netip.Addr][]pki.Role, error) {
-	if err := errors.Join(c.Check(), pki.Peer{Role: pki.Operator, Name: operator}.Check()); err != nil {
-		return nil, err
-	}
 	authority, err := pki.NewAuthority()
 	if err != nil {
+		return nil, err
+	}
+	return c.write(dir, operator, authority, "")
+}
+
+// Rebuild is Init for a cluster that has lost its control machines, given a copy of a controller's
+// certificates. The daemons get new names, since the old ones may have been revoked.
+func (c Cluster) Rebuild(dir, operator, kept string) (map[netip.Addr][]pki.Role, error) {
+	authority, err := pki.LoadKept(kept)
+	if err != nil {
+		return nil, err
+	}
+	return c.write(dir, operator, authority, "-"+strings.ToLower(rand.Text()[:6]))
+}
+
+type issuer interface {
+	Issue(dir string, role pki.Role, name string, addrs ...netip.Addr) error
+	Save(dir string) error
+}
+
+func (c Cluster) write(dir, operator string, authority issuer, nameSuffix string) (_ map[netip.Addr][]pki.Role, err error) {
+	if err := errors.Join(c.Check(), pki.Peer{Role: pki.Operator, Name: operator}.Check()); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
@@ -97,7 +117,7 @@ func (c Cluster) Init(dir, operator string) (map[netip.Addr][]pki.Role, error) {
 			home := filepath.Join(dir, addr.String())
 			machines[addr] = append(machines[addr], role)
 			err = errors.Join(err,
-				authority.Issue(CertsDir(home, role), role, fmt.Sprintf("%s-%d", role, i+1), addr),
+				authority.Issue(CertsDir(home, role), role, fmt.Sprintf("%s-%d%s", role, i+1, nameSuffix), addr),
 				c.WriteDaemon(home, ConfigDir, Node{Role: role, Addr: addr}))
 			if role == pki.Controller {
 				err = errors.Join(err, authority.Save(CertsDir(home, role)))

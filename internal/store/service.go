@@ -37,12 +37,18 @@ func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadReq
 func withoutSecrets(ctx context.Context, page *ledgerv1.ReadResponse) *ledgerv1.ReadResponse {
 	if role := daemon.Caller(ctx).Role; role == pki.Viewer || role == pki.Reflector {
 		for i, record := range page.GetRecords() {
-			if strings.HasPrefix(record.Key, ledgerv1.DocumentPrefix+ledgerv1.DefinitionPrefix) {
+			if mayHoldSecrets(record.Key) {
 				page.Records[i] = &ledgerv1.Record{Key: record.Key}
 			}
 		}
 	}
 	return page
+}
+
+// mayHoldSecrets is true of a domain's definition, and of the documents that have a rollout's command.
+func mayHoldSecrets(key string) bool {
+	name, isDocument := strings.CutPrefix(key, ledgerv1.DocumentPrefix)
+	return isDocument && (strings.HasPrefix(name, ledgerv1.DefinitionPrefix) || strings.HasPrefix(name, "rollouts/") || strings.HasPrefix(name, "events/"))
 }
 
 func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {

@@ -1,9 +1,10 @@
 // Package rebuilt stops a rebuilt control machine, which has lost its list of revoked certificates,
 // from admitting a revoked operator or viewer.
 //
-// A store member or controller that starts without pki.RevokedFile is either new or rebuilt. The
-// hosts' signed lists hold the revocations. Until those lists have been read, the daemon rejects
-// every operator or viewer whose certificate is older than the daemon's first start.
+// A store member or controller that starts without pki.RevokedFile is either new or rebuilt, and
+// one that starts in a copy of its directory may have an old file. The hosts' signed lists hold the
+// revocations. Until those lists have been read, the daemon rejects every operator or viewer whose
+// certificate is older than the daemon's first start.
 //
 // The certificates that `ferry init` made are exempt, because a new installation has no others. The
 // exemption ends if the store is known to have been wiped or restored, or if the daemon first started
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -36,6 +38,9 @@ import (
 
 // sinceFile holds the time of the daemon's first start. It is removed when the gate opens.
 const sinceFile = "uninformed-since"
+
+// homeFile identifies the directory in which the daemon last started.
+const homeFile = "directory-id"
 
 // A call waits for patience before it is refused, and the ledger is read every checkInterval. Both are guesses.
 const (
@@ -64,15 +69,29 @@ type Gate struct {
 func NewGate(id *pki.Identity, dir string, read Read) *Gate {
 	g, path := &Gate{id: id, dir: dir, read: read}, filepath.Join(dir, sinceFile)
 	text, err := os.ReadFile(path)
-	if _, errRevoked := os.Stat(filepath.Join(dir, pki.RevokedFile)); errors.Is(err, fs.ErrNotExist) && errRevoked == nil {
+	home := identify(dir)
+	lastHome, _ := os.ReadFile(filepath.Join(dir, homeFile)) // there is none after a join, or under the last release
+	isCopy := len(lastHome) > 0 && string(lastHome) != home
+	if _, errRevoked := os.Stat(filepath.Join(dir, pki.RevokedFile)); errors.Is(err, fs.ErrNotExist) && errRevoked == nil && !isCopy {
 		g.open.Store(true)
-	} else if g.since.UnmarshalText(text) != nil {
+	} else if isCopy || g.since.UnmarshalText(text) != nil {
 		g.since = time.Now().Truncate(time.Second) // as a certificate's times are
 		if err := durable.WriteFile(path, []byte(g.since.Format(time.RFC3339))); err != nil {
 			slog.Error("cannot note when this daemon first started; give it room to write", "error", err)
+			return g
 		}
 	}
+	if string(lastHome) != home {
+		_ = durable.WriteFile(filepath.Join(dir, homeFile), []byte(home)) // or else the next start does
+	}
 	return g
+}
+
+// identify returns what a directory does not share with a copy of it.
+func identify(dir string) string {
+	var stat unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat) // the certificate has just been read there
+	return fmt.Sprintln(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
 }
 
 // Run waits until the hosts' lists have been read, opens the gate for good, and returns. It also
