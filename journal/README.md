@@ -170,6 +170,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [What we kept of the work that the gate refused](refused-work.md) | Its fixes and its manual, and none of its changes for speed. |
 | [The audit's results](audit-results.md) | Each of those promises is held, broken or not checked. |
 | [The audit of release 0.2](audit-of-0.2.md) | The soak, the stories, the upgrade and the simulation, with every failure and its cause. |
+| [An independent review of changed tests](changed-tests.md) | Which changes had made a test looser, and what was brought back. |
 | [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
 | [The long checks, after the reviews' fixes](later-long-checks.md) | Twelve runs of the simulation failed, and two rounds of a soak. |
 | [An adversary's review](adversary.md) | An independent review of those fixes found one way to run a VM twice, and that nothing bounded what one host says to another. |
