@@ -7,3 +7,10 @@ A move copies read-only images once, at its start. As libvirt's job began, the s
 That check now covers each local, read-only image, by its inode, size and last write. The attempt aborts, and the drain's next one copies the image.
 
 `TestADrainBringsAnImageThatWasAttachedAfterItsPreparation` failed without the fix. The review's cases of a CD and of a commit each passed once with it. It costs two `stat` calls for each image, outside the pause, and a new attempt if an image is only touched.
+
+## What is left
+
+An independent review of the fix found two cases, both of a domain that writes no local disk. The drain tries another host, and leaves the domain behind if there is none.
+
+- The CD is rewritten under its old name. The copy that the preparation left then bars that destination, since [only a disk's move replaces such a copy](bug-964-a-leftover-base.md). The first fix made that drain wait for its deadline, so this case now fails at once again, and names the file.
+- Somebody deletes the destination's copy after the preparation. A second drain copies it again.

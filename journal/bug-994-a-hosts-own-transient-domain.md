@@ -10,3 +10,10 @@ If the host's drive was too full for the note, the boot is still refused, and na
 That was not enough for a transient disk. A running definition names the overlay that libvirt has made for it, which is gone at the next boot. The saved definition now names the image under that overlay.
 
 `TestATransientDomainBootsAgainOnItsOwnHostWhateverItHas` failed without the fix. It costs one read of a small file for each such boot.
+
+## What a review of the fix found
+
+- The first fix dropped a transient disk's whole chain, so a base that only the definition named was replaced by the header's. Only the overlay goes now.
+- A start that failed took the host's note away, and so stranded the domain. The note now stays. The failure still ends the image log, so the next start needs `--new-disk`, which its refusal names.
+
+The test covers both.

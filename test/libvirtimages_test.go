@@ -31,6 +31,10 @@ func TestADomainThatNamesItsBaseMovesOnlyToAnEqualOne(t *testing.T) {
 	there.sh("cp %s %s.new; mv %[2]s.new %[2]s", own, base) // the first file on each drive has the same inode
 	l.moveDomain("move", "db", "--to", there.name)
 	there.awaitTicks("db")
+
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "vm start db --at "+here.name)
+	here.awaitTicks("db")
 }
 
 // Bug 992.

@@ -12,7 +12,10 @@ func TestATransientDomainBootsAgainOnItsOwnHostWhateverItHas(t *testing.T) {
 	l, here, there := newLabWithDrives(t)
 	here.confine()
 	here.sh("cp %s %s", l.image("db.raw", 'A'), image)
-	here.start("db", domainXML("db", diskXML(image, "raw", "vda", "")+diskXML(l.image("scratch.raw", 'B'), "raw", "vdb", "<transient/>")))
+	scratch, base := l.shared+"/scratch.qcow2", l.image("base.raw", 'B')
+	here.sh("qemu-img create -q -f qcow2 -u -F raw -b /gone.raw %s 1M", scratch)
+	chain := "<backingStore type='file'><format type='raw'/><source file='" + base + "'/></backingStore>"
+	here.start("db", domainXML("db", diskXML(image, "raw", "vda", "")+diskXML(scratch, "qcow2", "vdb", chain+"<transient/>")))
 	here.sh("virsh destroy db; virsh undefine db; virsh create /run/domain.xml")
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Transient })
@@ -20,7 +23,13 @@ func TestATransientDomainBootsAgainOnItsOwnHostWhateverItHas(t *testing.T) {
 	l.expect(0, "vm reboot db --timeout 1s")
 	here.awaitTicks("db")
 	l.expect(0, "vm stop db --force")
-	l.expect(0, "vm start db")
+	here.sh("printf '#!/bin/sh\\n[ $1/$2 != db/start ]' | install /dev/stdin /etc/libvirt/hooks/qemu.d/refuse")
+	if failed := l.try("vm", "start", "db"); failed.code == 0 {
+		t.Fatalf("libvirt's hook has not refused the start: %v", failed)
+	}
+	here.sh("rm /etc/libvirt/hooks/qemu.d/refuse")
+	l.expect(0, "vm start db --new-disk") // even a failed start ends the image log
 	here.awaitTicks("db")
+	here.sh("virsh dumpxml db | grep %s", base)
 	there.awaitRefusal("transient")
 }

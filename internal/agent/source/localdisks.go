@@ -77,11 +77,12 @@ func (m *Outbound) copyLocalFiles() error {
 		return err
 	}
 	set, err := m.host.LocalFiles(m.copying, m.vm)
+	m.localImages = map[string]os.FileInfo{}
 	for _, f := range set.Files {
 		if !f.ReadOnly {
 			m.localDisks = append(m.localDisks, f.Path)
 		} else if status, err := os.Stat(f.Path); err == nil { // or else the copy fails too
-			m.localImages = append(m.localImages, status)
+			m.localImages[filepath.Clean(f.Path)] = status
 		}
 	}
 	if err == nil && !set.HasDisk() && m.vm.Domain() != nil {
@@ -292,11 +293,12 @@ func (m *Outbound) expectMigration(g *migration) error {
 // isNewImage reports whether a local, read-only image has been attached or written since the move
 // copied such images. The destination would refuse the domain for good, whereas a new attempt copies the image.
 func (m *Outbound) isNewImage(image libvirt.File) bool {
-	if image.Drive == "" {
+	before, known := m.localImages[filepath.Clean(image.Path)]
+	if image.Drive == "" || known && len(m.localDisks) == 0 { // only the copy of a disk replaces an outdated image
 		return false
 	}
 	now, err := os.Stat(image.Path)
-	return err != nil || !slices.ContainsFunc(m.localImages, func(before os.FileInfo) bool { return localdisk.IsUnchanged(before, now) })
+	return err != nil || !known || !localdisk.IsUnchanged(before, now)
 }
 
 func (f *localFiles) resumeRounds() {

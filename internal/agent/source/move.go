@@ -45,11 +45,11 @@ type Outbound struct {
 	expiry  *time.Timer // gives the move up at its deadline
 
 	peer        *peer
-	relayer     *relayer      // nil unless one has sent the VM
-	diskWire    fleet.Bytes   // what stats.DiskSent took on the wire
-	files       *localFiles   // nil unless the VM's disk is copied
-	localDisks  []string      // the paths of those that the VM writes
-	localImages []os.FileInfo // its read-only ones, as they were before their copy
+	relayer     *relayer               // nil unless one has sent the VM
+	diskWire    fleet.Bytes            // what stats.DiskSent took on the wire
+	files       *localFiles            // nil unless the VM's disk is copied
+	localDisks  []string               // the paths of those that the VM writes
+	localImages map[string]os.FileInfo // its read-only ones, as they were before their copy
 	progress    progress
 	profiler    profiler
 	frames      localvm.FrameWatch // nil until the move runs

@@ -256,7 +256,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	} else if err == nil {
 		err = startError(daemon.DomainCreate(domain))
 	}
-	if err != nil && text != "" && !errors.Is(err, ErrMayRun) {
+	if err != nil && text != "" && c.Arrivals.Own == "" && !errors.Is(err, ErrMayRun) {
 		err = errors.Join(err, c.Undefine(ctx, vm, fleet.Move{ID: move.ID, From: move.To, To: move.From})) // the domain goes on to another host
 	}
 	return err

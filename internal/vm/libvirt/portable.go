@@ -292,7 +292,7 @@ func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 			return ""
 		}
 		return path
-	})
+	}, p.Files...)
 	if err := cmp.Or(err, host.vetFiles(r.Rules, p.Files)); err != nil {
 		return "", err
 	}

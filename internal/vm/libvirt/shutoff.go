@@ -111,7 +111,8 @@ func (s Surroundings) forget(paths []string) {
 
 // AdmitShutOff returns the definition that this host is to use. It reads the header of each
 // image that is copied at the path that find gives. If that is empty, the image has yet to come.
-func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) string) (string, error) {
+// The caller names any other images that it proves itself.
+func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) string, proved ...File) (string, error) {
 	host, err := c.thisHost()
 	if err != nil {
 		return "", err
@@ -131,7 +132,7 @@ func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) stri
 		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
 	}
 	_, err = s.Firmware.unpack(c.daemon, definition)
-	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkOwnsVariables(text), c.checkSurroundings("", text, s.Origin.Surroundings, s.Origin.Images), r.checkImages(c, s.Origin))
+	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkOwnsVariables(text), c.checkSurroundings("", text, s.Origin.Surroundings, slices.Concat(s.Origin.Images, proved)), r.checkImages(c, s.Origin))
 }
 
 // hostWithCopies reads the headers of images that do not have their names yet.

@@ -45,7 +45,7 @@ func withoutScratchOverlays(text string) (string, error) {
 		if path := base.Child("source").Get("file"); p.Child("transient").Exists() && strings.HasPrefix(p.Child("source").Get("file"), path+infix) {
 			p.Child("source").Set("file", path)
 			p.Child("driver").Set("type", base.Child("format").Get("type"))
-			p.Remove("backingStore")
+			p.Replace("backingStore", base.Child("backingStore"))
 		}
 	})
 }

@@ -26,9 +26,12 @@ func (p Part) Set(name, value string) {
 	}
 }
 
-// Remove takes out the children of that name.
-func (p Part) Remove(name string) {
+// Replace takes out the children of that name, and adds another part instead, if that exists.
+func (p Part) Replace(name string, with Part) {
 	p.element.children = slices.DeleteFunc(p.element.children, func(child *element) bool { return child.name == name })
+	if with.Exists() {
+		p.element.children = append(p.element.children, with.element)
+	}
 }
 
 // Text returns the element's text.
