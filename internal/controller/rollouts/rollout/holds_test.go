@@ -30,3 +30,23 @@ func TestAMaintenanceWhoseReturnIsOrderedKeepsNoHostOfARolloutClosed(t *testing.
 	w.undrain("r0h0")
 	w.expect("after an undrain that the record has yet to show", reopened(""), "r0h0")
 }
+
+// Bug 1091.
+func TestAHostThatIsLeftOutStaysClosedWhenItsRackIsUncordoned(t *testing.T) {
+	for name, earlier := range map[string]fleet.Hold{
+		"its rack's cordon":      {Place: "r1", Owner: "bob"},
+		"a cordon with no owner": {Place: "r1h1"},
+		"a cordon by name":       {Place: "r1h1", Owner: "bob"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4, 2)
+			w.command = func(rack string) string { return w.reboot(map[string]string{"r0": "r0", "r1": "r1h0"}[rack]) }
+			late := w.view().host("r1h1")
+			late.Cordon(earlier)
+			w.start(&order{Racks: []string{"r0", "r1"}}).until("the end", w.Over)
+			w.expect("leftovers", w.leftovers(), "[r1h1]")
+			late.Uncordon("r1")
+			w.expect("the host's holds", len(late.Holds), "1")
+		})
+	}
+}

@@ -178,7 +178,7 @@ func (s *State) settleTime() time.Duration {
 func (s *State) finish(rack *ferryv1.RolloutRack) {
 	cordon := Action{Kind: Cordon, Rack: rack.Name}
 	for _, noted := range rack.Hosts {
-		if h := s.view.host(noted.Name); noted.LeftOut != "" && h != nil && !slices.ContainsFunc(h.Holds, fleet.Hold.IsCordon) {
+		if h := s.view.host(noted.Name); noted.LeftOut != "" && h != nil && !s.isCordonedByName(h) {
 			cordon.Hosts = append(cordon.Hosts, h.Name)
 		}
 	}
@@ -200,6 +200,13 @@ func (s *State) finish(rack *ferryv1.RolloutRack) {
 	}
 	s.crowded = false
 	s.forecast()
+}
+
+// isCordonedByName reports whether a host has the rollout's cordon, or another that `ferry uncordon RACK` leaves.
+func (s *State) isCordonedByName(h *Host) bool {
+	return slices.ContainsFunc(h.Holds, func(hold fleet.Hold) bool {
+		return hold.IsCordon() && hold.Place == h.Name && (hold.Owner == s.User || hold.Owner != "")
+	})
 }
 
 // everyHostIsTakenOver reports whether each host of the rack has been drained by itself, as a command may do.

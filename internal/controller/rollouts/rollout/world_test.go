@@ -154,7 +154,7 @@ func (w *world) carryOut(a Action) {
 		w.v.Jobs[a.Job].Outcome = ferryv1.Partial
 	case Cordon:
 		for _, name := range a.Hosts {
-			w.each(name, func(h *Host) { h.Cordon(fleet.Hold{Place: name}) })
+			w.each(name, func(h *Host) { h.Cordon(fleet.Hold{Place: name, Owner: w.User}) })
 		}
 	case Reopen:
 		w.undrain(a.Rack)
