@@ -710,6 +710,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
 | [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
 | [Bug 1080: a cordoned rack takes VMs once a host joins it](bug-1080-a-host-joins-a-cordoned-rack.md) | Fixed. |
+| [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed. |
 | [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
 | [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
 | [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |

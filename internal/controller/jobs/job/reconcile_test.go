@@ -330,7 +330,8 @@ func TestStories(t *testing.T) {
 		}},
 		{"an order that a silent source may still have is revoked", named(), []step{
 			starts, {change: neverOpens, want: "revoke"}, {change: cancelJob, want: "revoke, cancel"},
-			{change: func(s *story) { s.vm.Permit.Serial = 2 }, want: "end aborted"},
+			{change: func(s *story) { s.vm.Permit.Serial = 2 }, want: "end unknown"},
+			{change: func(s *story) { s.hosts["r0h0"].Silent = false; s.ReviseUnknown(s.task, s.vm) }, want: "revise to aborted"},
 		}},
 		{"a VM that is booted on its destination has not moved", named(), []step{{change: bootedOn("r1h0"), want: "end lost"}}},
 		{"but a drain is rid of it", drain(), []step{{change: bootedOn("r1h0"), want: "end drained"}}},

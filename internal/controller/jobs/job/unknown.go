@@ -7,6 +7,21 @@ func mayHaveDiedOn(source string) string {
 	return "the VM has not moved, but " + source + " does not answer, so it is not known whether the VM still runs there"
 }
 
+// outcomeOfAbort returns the state and reason of a task that is given up. A move by hand
+// that has no attempt is unknown while its source is silent, until ReviseUnknown corrects it.
+func (s *State) outcomeOfAbort(t *Task, reason string) (TaskState, string) {
+	if from := s.view.Fleet[t.From]; t.Attempt == nil && t.Parent.byHand() && from != nil && !from.CanSend() {
+		return TaskUnknown, mayHaveDiedOn(t.From)
+	}
+	return TaskAborted, reason
+}
+
+// abortWaiting gives up a task that cannot go on.
+func (s *State) abortWaiting(t *Task, reason string) {
+	state, reason := s.outcomeOfAbort(t, reason)
+	s.out.finish(t, state, reason)
+}
+
 // AwaitsItsSource reports whether the task is unknown only because its source was silent, and has no attempt that could correct that.
 func (t *Task) AwaitsItsSource() bool {
 	return t.State == TaskUnknown && t.Attempt == nil && t.Reason == mayHaveDiedOn(t.From)

@@ -71,7 +71,7 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 	case task.SatisfiedBy(here.Host):
 		s.endWithoutMove(task, vm, t)
 	case task.whyNoHostIsLeft(t.view) != "":
-		s.out.finish(task, TaskAborted, task.whyNoHostIsLeft(t.view))
+		s.abortWaiting(task, task.whyNoHostIsLeft(t.view))
 	case s.whyNotHome(task, t.view) == "":
 		s.prepare(task, vm, t)
 	case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:
@@ -191,11 +191,11 @@ func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) 
 	if t.now.Sub(task.BlockedSince) <= timeout {
 		return
 	}
-	from := t.view.Fleet[task.From]
-	if neverBegan := task.Attempt == nil && task.Parent.byHand(); neverBegan && state == TaskAborted && from != nil && from.Silent && !from.CanSend() {
-		state, reason = TaskUnknown, mayHaveDiedOn(task.From)
+	if state == TaskAborted {
+		s.abortWaiting(task, reason)
+	} else {
+		s.out.finish(task, state, reason)
 	}
-	s.out.finish(task, state, reason)
 }
 
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.
@@ -222,7 +222,7 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	} else if !task.Profiled && task.From != "" {
 		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"
 	}
-	s.out.finish(task, TaskAborted, cmp.Or(task.Reason, reason))
+	s.abortWaiting(task, cmp.Or(task.Reason, reason))
 }
 
 // stopIfCancelled ends a task whose job is cancelled. A task that has an attempt ends with
@@ -236,6 +236,6 @@ func (s *State) stopIfCancelled(task *Task) {
 	if task.Attempt != nil {
 		s.out.cancel(task.Attempt, reason)
 	} else if _, restarting := s.view.Restarting[task.VM.Name]; !task.Over() && !restarting {
-		task.SetState(TaskAborted, reason)
+		task.SetState(s.outcomeOfAbort(task, reason))
 	}
 }
