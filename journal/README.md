@@ -700,6 +700,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed. |
 | [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed. |
 | [Bug 994: a host refuses to boot its own transient domain](bug-994-a-hosts-own-transient-domain.md) | Fixed. |
+| [Bug 995: a replaced base is taken for a replaced CD](bug-995-a-base-taken-for-a-cd.md) | Fixed. |
 | [Bug 1020: a rack is called safe as a host with a VM changes into it](bug-1020-a-host-joins-a-rack-during-its-check.md) | Fixed. |
 | [Bug 1021: a return takes a VM to a host that it had left before the drain](bug-1021-a-home-that-the-vm-had-left.md) | Fixed. |
 | [Bug 1022: a preparation with --ignore-spread would take 1000 hours](bug-1022-a-preparation-that-ignores-spread.md) | Fixed. |

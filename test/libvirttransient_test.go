@@ -33,3 +33,21 @@ func TestATransientDomainBootsAgainOnItsOwnHostWhateverItHas(t *testing.T) {
 	here.sh("virsh dumpxml db | grep %s", base)
 	there.awaitRefusal("transient")
 }
+
+// Bug 995.
+func TestATransientDomainDoesNotStartOnAnotherBase(t *testing.T) {
+	const base, top = libvirt.ImagesDir + "/base.raw", libvirt.ImagesDir + "/top.qcow2"
+	l, here, _ := newLabWithDrives(t)
+	own := l.image("own.raw", 'A')
+	here.sh("cp %s %s; qemu-img create -q -f qcow2 -F raw -b %[2]s %s", own, base, top)
+	here.adopt(diskXML(top, "qcow2", "vda", ""))
+	here.sh("virsh undefine db")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Transient && p.Log.Mark != "" })
+	l.expect(0, "vm stop db --force")
+
+	here.sh("cp %s %s.new; mv %[2]s.new %[2]s", l.image("other.raw", 'B'), base)
+	l.expect(3, "vm start db", base)
+	here.sh("cp %s %s.new; mv %[2]s.new %[2]s", own, base)
+	l.expect(0, "vm start db --new-disk")
+	here.awaitTicks("db")
+}

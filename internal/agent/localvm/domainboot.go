@@ -112,7 +112,7 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 		needsLog := len(p.LocalFiles) == 0 || p.Transient
 		h.definitions.edit(vm.Name, func(d *definitionState) {
 			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
-			d.files = p.Files
+			d.files = p.Media()
 		})
 		if needsLog && log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -248,9 +247,6 @@ func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
 func (d *Driver) checkSavedDefinition(ctx context.Context, host string, p *pursuit) error {
 	obstacle, err := d.obstacleToBoot(ctx, host, p)
 	if obstacle != "" {
-		if host == p.vm.Host && !strings.Contains(obstacle, "--new-disk") {
-			obstacle += "\n  If you have replaced one of its files on purpose: ferry vm start " + p.vm.Name + " --new-disk"
-		}
 		return outcome.Refusef("%s cannot boot the domain %s: %s", host, p.vm.Name, obstacle)
 	}
 	return err

@@ -160,7 +160,11 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	reception.Coming, reception.Rules.GuestDirs = p.LocalFiles, slices.Concat(c.Arrivals.GuestDirs, p.LocalFiles)
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) error {
 		_, err := c.admitBoot(daemon, reception, vm, p)
-		return err
+		if err == nil || c.Arrivals.Own == "" {
+			return err
+		}
+		_, graver := c.admitBoot(daemon, reception, vm, p.AtHome()) // which --new-disk would pass over too
+		return cmp.Or(graver, fmt.Errorf("%w\n  If you have replaced one of its files on purpose: ferry vm start %s --new-disk", err, vm.Name))
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -161,7 +162,7 @@ func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
 	var readOnly []string
 	for _, image := range images {
 		file, errFile := user.identify(image.Path, image.ReadOnly)
-		if image.Optional && image.ReadOnly && errors.Is(errFile, os.ErrNotExist) {
+		if image.Optional && p.isMedium(image) && errors.Is(errFile, os.ErrNotExist) {
 			continue
 		}
 		shared, errShared := user.isShared(image.Path)
@@ -329,10 +330,28 @@ func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 }
 
 // AtHome returns p for the host on which it was saved. That host boots from whatever is at the definition's
-// paths, as it would for a persistent domain.
+// paths, as it would for a persistent domain. But a base that is still there must be the one under which its overlay was written.
 func (p Portable) AtHome() Portable {
-	p.Files, p.Origin.Surroundings = nil, nil
+	p.Files = slices.DeleteFunc(slices.Clone(p.Files), func(f File) bool {
+		if !f.ReadOnly || p.isMedium(f) {
+			return true
+		}
+		return errors.Is(disk.AwaitStorage(f.Path, func() error { return unix.Access(f.Path, unix.F_OK) }), os.ErrNotExist)
+	})
+	p.Origin.Surroundings = nil
 	return p
+}
+
+// Media lists the read-only files that the guest sees by themselves, such as CDs. Unlike a base, one may be replaced.
+func (p Portable) Media() []File {
+	return slices.DeleteFunc(slices.Clone(p.Files), func(f File) bool { return !p.isMedium(f) })
+}
+
+func (p Portable) isMedium(f File) (is bool) {
+	for name, path := range pathsOfDisks(p.Definition) {
+		is = is || f.ReadOnly && path == f.Path && strings.HasSuffix(name, "/0")
+	}
+	return is
 }
 
 // Edited is ShutOff.Edited.

@@ -1,0 +1,18 @@
+package libvirt
+
+import (
+	"slices"
+	"testing"
+)
+
+// Bug 995. The agent saves a definition anew, with whatever file it then finds, only for a medium.
+func TestABaseIsNoMedium(t *testing.T) {
+	cd := File{Path: "/cd", ReadOnly: true}
+	p := Portable{Files: []File{{Path: "/top"}, {Path: "/named", ReadOnly: true}, {Path: "/unnamed", ReadOnly: true}, cd}}
+	p.Definition = `<domain><devices>
+		<disk><source file='/top'/><backingStore><source file='/named'/></backingStore><target dev='vda'/></disk>
+		<disk><source file='/cd'/><target dev='hdc'/><readonly/></disk></devices></domain>`
+	if media := p.Media(); !slices.Equal(media, []File{cd}) {
+		t.Errorf("the media are %v", media)
+	}
+}
