@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -63,4 +64,19 @@ func TestADryRunVetsAnImageThatComesWithoutADisk(t *testing.T) {
 	there.confine(libvirt.ImagesDir)
 	l.moveDomain("move", "db", "--to", there.name)
 	there.awaitTicks("db")
+}
+
+func TestADrainBringsAnImageThatWasRewrittenAfterItsPreparation(t *testing.T) {
+	const image = libvirt.ImagesDir + "/seed.iso"
+	l, here, _ := newLabWithDrives(t)
+	here.sh("cp %s %s", l.image("first.iso", 'B'), image)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(image, "raw", "vdb", "<readonly/>"))
+	l.ferry("drain", here.name, "--prepare")
+	here.sh("cp %s %s", l.image("second.iso", 'C'), image)
+
+	bug := knownbug.Expect(t, 992, "has other contents here")
+	defer bug.End()
+	if drained := l.try("drain", here.name, "--deadline", "1m"); drained.code != 0 {
+		bug.Error(drained)
+	}
 }
