@@ -13,4 +13,6 @@ They let a domain boot although one of its read-only images had changed, and a b
 
 `TestATransientDomainDoesNotStartOnAnotherBase` and `TestABaseIsNoMedium` cover the first two. Only the review's scripts have shown the others. A refused start on a domain's own host is now checked twice.
 
-By reading, the hourly save still takes whatever base is at the path, as it did before these fixes.
+The review also found that one stalled share of CDs stopped the checks of all a host's image logs. The check now passes over such a share (`TestAMediumOnAStalledShareIsNotTouched`).
+
+By reading, any later save, such as the hourly one, still takes whatever base is at the path, as it did before these fixes.

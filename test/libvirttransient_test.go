@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -23,8 +24,12 @@ func TestATransientDomainBootsAgainOnItsOwnHostWhateverItHas(t *testing.T) {
 	l.expect(0, "vm reboot db --timeout 1s")
 	here.awaitTicks("db")
 	l.expect(0, "vm stop db --force")
+	l.expect(0, "vm start db")
+	here.awaitTicks("db")
+
+	l.expect(0, "vm stop db --force")
 	here.sh("printf '#!/bin/sh\\n[ $1/$2 != db/start ]' | install /dev/stdin /etc/libvirt/hooks/qemu.d/refuse")
-	if failed := l.try("vm", "start", "db"); failed.code == 0 {
+	if failed := l.try("vm", "start", "db"); failed.code == 0 || !strings.Contains(failed.String(), "libvirt cannot start the domain") {
 		t.Fatalf("libvirt's hook has not refused the start: %v", failed)
 	}
 	here.sh("rm /etc/libvirt/hooks/qemu.d/refuse")

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file looks after the adopted domains for the day on which another host has to boot them.
@@ -206,8 +207,9 @@ func (h *Host) keepWatchingDefinitions() {
 // the agent stops, and may wait for shared storage.
 func (h *Host) keepCheckingImageLogs() {
 	for wait.For(h.ctx, logCheckInterval) {
+		shares, _ := disk.ListShares() // without the list, this round may wait for one
 		for _, m := range h.config.Domains.Adoptions().All() {
-			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.log.HasChangedImage(d.files) || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
+			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.log.HasChangedImage(d.files, shares) || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
 				h.definitions.edit(m.Name, func(d *definitionState) { d.savedAt = time.Time{} })
 			}
 		}

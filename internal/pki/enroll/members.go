@@ -32,7 +32,7 @@ func (s Server) revoke(ctx context.Context, holder pki.Peer) error {
 	if others := slices.DeleteFunc(serving, func(member pki.Peer) bool { return member == holder }); len(others) < majority {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
 			"nothing was revoked, because without %s only %d of the store's %d members would serve, and the store would stop\n"+
-				"  try: bring the other members back, which `ferry store status` lists; or first join this member under a new name, and restart it",
+				"  try: bring the other members back, which `ferry store status` lists",
 			holder, len(others), len(s.Store)))
 	}
 	return s.Ledger.Revoke(ctx, holder)

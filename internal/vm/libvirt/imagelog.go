@@ -20,6 +20,8 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file proves that a dead host's saved definition of a domain still names the images that the
@@ -53,9 +55,10 @@ func (l ImageLog) IsSpoilt() bool {
 }
 
 // HasChangedImage reports whether one of the shared, read-only images that were described after Mark has been written or replaced.
-func (l ImageLog) HasChangedImage(files []File) bool {
+// It passes over an image whose share has stalled.
+func (l ImageLog) HasChangedImage(files []File, shares disk.Shares) bool {
 	return slices.ContainsFunc(files, func(f File) bool {
-		if !f.ReadOnly || f.Inode == 0 || f.Digest != "" {
+		if !f.ReadOnly || f.Inode == 0 || f.Digest != "" || shares.Stalls(f.Path) {
 			return false
 		}
 		stat, err := l.user.stat(f.Path)
