@@ -210,18 +210,6 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 
 | Entry | State |
 | --- | --- |
-| [Bugs that are open after the fixes to 8d6a4501](open-after-8d6a4501.md) | Open. |
-| [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
-| [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
-| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Eight were bugs, and are fixed. |
-| [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
-| [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
-| [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
-| [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
-| [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
-| [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
-| [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
-| [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
 | [Bug 1: one empty or old store disk of three loses confirmed writes](bug-01-one-lost-disk.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |
@@ -605,8 +593,6 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 791: a starved source gives its moves up](bug-791-a-starved-source.md) | Fixed. |
 | [Bug 800: a restart boots a domain's replaced image](bug-800-a-restart-boots-a-replaced-image.md) | Fixed. |
 | [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed in part. |
-| [Bug 869: a reboot boots an old definition's image](bug-869-an-old-definition.md) | Fixed. |
-| [Bug 801: a reboot stops a domain that cannot start again](bug-801-a-reboot-leaves-a-domain-off.md) | Fixed. |
 | [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
@@ -634,6 +620,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 866: a disk stays on the slow path after its keeper was stuck](bug-866-tracking-that-never-ends.md) | Fixed. |
 | [Bug 867: a keeper's store of descriptors stays one update behind](bug-867-a-store-one-update-behind.md) | Fixed. |
 | [Bug 868: the copy of a local disk lets a guest exceed its `iotune` limits](bug-868-a-round-lifts-iotune.md) | Open on QEMU 10. |
+| [Bug 869: a reboot boots an old definition's image](bug-869-an-old-definition.md) | Fixed in part. |
 | [Bug 870: a discarded copy of a disk gets its real name](bug-870-a-discarded-copy-gets-its-name.md) | Fixed. |
 | [Bug 871: a reboot leaves a sound domain off if one of its files has gone](bug-871-a-reboot-misses-a-disk.md) | Fixed. |
 | [Bug 880: a restore undoes a host's growth](bug-880-a-restore-undoes-growth.md) | Fixed. |
@@ -674,7 +661,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 961: a stopped transient domain's disks count as nobody's](bug-961-a-stopped-transient-domains-disks.md) | Fixed. |
 | [Bug 962: a stop just after a snapshot loses a transient domain's definition](bug-962-a-stop-just-after-a-snapshot.md) | Fixed. |
 | [Bug 963: an evacuation drops a transient domain's edits](bug-963-an-edit-of-a-transient-domain.md) | Fixed. |
-| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed. |
+| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed in part. |
 | [Bug 965: `chown -R` keeps a stopped transient domain from starting](bug-965-a-chown-of-a-stopped-domains-log.md) | Fixed. |
 | [Bug 966: a replaced router is unreachable until guests' ARP entries expire](bug-966-a-dropped-announcement.md) | Fixed. |
 | [Bug 967: a deleted external VM keeps its port](bug-967-a-renamed-interface.md) | Fixed. |
@@ -698,9 +685,16 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 990: a guard needs memory, and a running VM is killed](bug-990-a-guard-that-needs-memory.md) | Fixed. |
 | [Bug 991: a domain that names its base cannot go to a host that has it](bug-991-a-named-base.md) | Fixed. |
 | [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed. |
-| [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed. |
+| [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed in part. |
 | [Bug 994: a host refuses to boot its own transient domain](bug-994-a-hosts-own-transient-domain.md) | Fixed. |
 | [Bug 995: a replaced base is taken for a replaced CD](bug-995-a-base-taken-for-a-cd.md) | Fixed. |
+| [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
+| [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
+| [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
+| [Bug 1003: an evacuation boots an old definition's image](bug-1003-an-evacuation-boots-an-old-definition.md) | Fixed for snapshots. |
+| [Bug 1004: a touched or absent CD keeps a dead host's domain off](bug-1004-a-touched-cd-stops-an-evacuation.md) | Fixed in part. |
+| [Bug 1005: a stopped transient domain cannot start once an image is replaced](bug-1005-a-transient-domains-replaced-image.md) | Fixed. |
+| [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Open. |
 | [Bug 1020: a rack is called safe as a host with a VM changes into it](bug-1020-a-host-joins-a-rack-during-its-check.md) | Fixed. |
 | [Bug 1021: a return takes a VM to a host that it had left before the drain](bug-1021-a-home-that-the-vm-had-left.md) | Fixed. |
 | [Bug 1022: a preparation with --ignore-spread would take 1000 hours](bug-1022-a-preparation-that-ignores-spread.md) | Fixed. |
@@ -708,24 +702,29 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 1024: a wrong route's drops do not page](bug-1024-a-wrong-route-does-not-page.md) | Fixed, on hosts without a stopped VM. |
 | [Bug 1025: the answers about a move that cannot end name no way on](bug-1025-a-move-that-cannot-end.md) | Fixed. |
 | [Bug 1026: a VM is created on a host whose undrain is not yet stored](bug-1026-a-boot-before-the-undrain-is-stored.md) | Fixed. |
-| [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
-| [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
-| [Bug 1080: a cordoned rack takes VMs once a host joins it](bug-1080-a-host-joins-a-cordoned-rack.md) | Fixed. |
-| [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed. |
-| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
-| [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
-| [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
-| [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
-| [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
-| [Bug 1003: an evacuation boots an old definition's image](bug-1003-an-evacuation-boots-an-old-definition.md) | Fixed for snapshots. |
-| [Bug 1004: a touched or absent CD keeps a dead host's domain off](bug-1004-a-touched-cd-stops-an-evacuation.md) | Fixed. |
-| [Bug 1005: a stopped transient domain cannot start once an image is replaced](bug-1005-a-transient-domains-replaced-image.md) | Fixed. |
-| [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Open. |
 | [Bug 1040: `--fenced` covers a host that fell silent during its probes](bug-1040-silent-during-the-probes.md) | Fixed. |
 | [Bug 1041: a restart that has ended keeps its room again](bug-1041-room-after-a-restart.md) | Fixed. |
+| [Bug 1060: a controller's backup falls behind while its file is begun again](bug-1060-a-backup-falls-behind.md) | Fixed. |
 | [Bug 1061: a backup cannot be restored once every control machine is lost](bug-1061-lost-control-machines.md) | Fixed. |
 | [Bug 1062: a controller that is rebuilt from a copy admits revoked operators](bug-1062-a-copied-controller.md) | Fixed. |
 | [Bug 1063: a viewer reads a rollout's command at the store](bug-1063-a-command-in-the-store.md) | Fixed. |
+| [Bug 1080: a cordoned rack takes VMs once a host joins it](bug-1080-a-host-joins-a-cordoned-rack.md) | Fixed. |
+| [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed. |
+| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
+| [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
+| [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
+| [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
+| [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
+| [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
+| [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
+| [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
+| [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
+| [Bugs that are open after the fixes to 8d6a4501](open-after-8d6a4501.md) | Open. |
+| [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
+| [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
+| [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Eight were bugs, and are fixed. |
+| [The leads of a review of the core](leads-of-the-core.md) | Three were bugs, and are fixed. |
+| [Older limits of disks](older-limits-of-disks.md) | Open. It says what each fix would need. |
 
 ## Writing an entry
 

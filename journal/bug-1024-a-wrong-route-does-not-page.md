@@ -1,6 +1,6 @@
 # Bug 1024: a wrong route's drops do not page
 
-**Fixed, on hosts without a stopped VM.** An independent review of [the fix of bug 911](leads-on-clients-and-routes.md) found it.
+**Fixed, on hosts without a stopped VM.** An independent review of [the fix of bug 911](bug-911-an-alert-for-a-stopped-vm.md) found it.
 
 **Cause.** A stopped VM keeps its route, so its host counts frames for it as `not_here`. To end that false page, `FerryFramesDropped` had left the reason out altogether.
 

@@ -6,7 +6,7 @@
 
 **Fix.** One interceptor replaces it in every answer to a viewer that has a rollout or an event.
 
-**What is left, by reading.** A viewer may also read the store's documents directly, and the store hides only domains' definitions.
+That left the store's own records, which was [bug 1063](bug-1063-a-command-in-the-store.md).
 
 **Cost.** Viewers' lists of events are copied.
 

@@ -13,7 +13,7 @@ A replaced CD is no obstacle, nor is a disk that an edit has taken out of the ne
 **During the shutdown.** That left an image which is replaced after the check. The agent now notes the files that passed, under the record's sequence. The reboot or restart asks again
 once the guest is off, before it copies or boots anything. If a path leads elsewhere, the domain stays stopped, and the command says why. `ferry vm start` makes no such check, since replacing a stopped domain's image is ordinary work.
 
-**That fix left sound domains off (bug 871).** An independent review had a hook of libvirt's unmount the volume, and a backup delete its overlay during the shutdown. The check now passes over a file that is missing, or that the next boot does not name.
+That fix left sound domains off, which was [bug 871](bug-871-a-reboot-misses-a-disk.md).
 
 The same two checks look for [an old definition](bug-869-an-old-definition.md).
 

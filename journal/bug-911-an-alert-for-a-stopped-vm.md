@@ -6,6 +6,6 @@ Fixed. It was [a lead](leads-on-clients-and-routes.md) of an independent review.
 
 **Fix.** The alert leaves that reason out. Lost and disconnected VMs have their own alerts.
 
-**Cost.** By reading, a wrong route's drops no longer page.
+**Cost.** A wrong route's drops no longer paged, which was [bug 1024](bug-1024-a-wrong-route-does-not-page.md).
 
 **Test.** None: no test runs Prometheus.

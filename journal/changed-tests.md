@@ -1,6 +1,6 @@
 # An independent review of changed tests
 
-Eight changes to tests were compared with the tests of 03e355b1, by a reviewer who had written none of them. Most had lost something, and have it back.
+Eight changes to tests were compared with the tests of 03e355b1, by a model that had written none of them. Most had lost something, and have it back.
 The tests of bugs 15 and 144 are newer than 8d6a4501.
 
 | Change | Verdict | Now |
