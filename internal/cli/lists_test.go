@@ -69,6 +69,7 @@ func TestACommandListsMoreThanAPageOfHostsAndVMs(t *testing.T) {
 	must.Do(t, errors.Join(r.ledger.RegisterHost(t.Context(), hosts...), r.ledger.Create(t.Context(), vms...)))
 	for command, want := range map[string]int{"vm list": many, "host list": many + 3} {
 		rows := strings.Split(strings.TrimSpace(r.expect(0, command)), "\n")[1:]
+		rows = slices.DeleteFunc(rows, func(line string) bool { return strings.Contains(line, " is on probation until ") }) // a note under the table
 		if distinct := len(slices.Compact(slices.Sorted(slices.Values(rows)))); len(rows) != want || distinct != want {
 			t.Errorf("%s has %d rows, of which %d differ; want %d", command, len(rows), distinct, want)
 		}
