@@ -13,3 +13,5 @@
 **What is left.** As in bug 869, an XML from before a block copy looks like a disk that was swapped on purpose, and still boots.
 
 **Test.** `TestAnEvacuationGoesByTheImagesThatADomainHadLast` failed without the fix.
+
+An independent review of the fix found that the save after a domain's end drops the comparison's result. `TestNoEvacuationBootsTheOldDefinitionOfADomainThatCrashed` is marked for that.

@@ -1,6 +1,6 @@
 # Bug 869: a reboot boots an old definition's image
 
-**Fixed.** Independent reviews of disks and domains found it, and then the gap in its first fix.
+**Fixed in part.** Independent reviews of disks and domains found it, and then the gap in its first fix.
 
 **How it showed.** After a snapshot, an operator defined the earlier XML again. A reboot then booted the base, without the overlay's writes.
 
@@ -23,3 +23,5 @@ A last image that has been deleted is passed over. `ferry vm start` makes no suc
 **What is left.** An old definition still boots if it names the image from before a block copy that had ended before the reboot began. That looks the same as an edit that swaps a disk on purpose.
 
 **Tests.** `TestARebootKeepsTheWritesOfABackupsOverlay` covers the first fix. Each of the three cases of `TestNoRebootBootsAnOldDefinitionThatWasMadeDuringItsShutdown` failed without the second.
+
+An independent review of the second fix found that a repeated `ferry vm reboot` boots the base, since the domain is stopped by then. `TestARebootThatIsRepeatedBootsNoOldDefinition` is marked for that.

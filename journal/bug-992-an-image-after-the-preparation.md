@@ -1,6 +1,6 @@
 # Bug 992: a drain gives up a domain whose CD changed after the preparation
 
-Fixed. An independent review of local disks found it. After `drain --prepare`, it changed a domain's CD, or committed an overlay into its base. The drain then left the domain behind within a second, and exited 1.
+Fixed in part. An independent review of local disks found it. After `drain --prepare`, it changed a domain's CD, or committed an overlay into its base. The drain then left the domain behind within a second, and exited 1.
 
 A move copies read-only images once, at its start. As libvirt's job began, the source checked that the domain still wrote the same disks, but not that it read the same images. So the destination found one missing or different, and such a refusal lasts.
 

@@ -1,6 +1,6 @@
 # Bug 993: a dry run passes an image that the move refuses
 
-Fixed. An independent review of local disks found it. A domain had a shared disk, and a read-only seed in its host's own `/var/lib/libvirt/images`. Its drain was accepted, and then failed.
+Fixed in part. An independent review of local disks found it. A domain had a shared disk, and a read-only seed in its host's own `/var/lib/libvirt/images`. Its drain was accepted, and then failed.
 
 That directory holds other tenants' disks, so an arriving domain may name only the files there that came with its own local disk. The dry run allowed any file that the move would copy.
 

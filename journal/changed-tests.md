@@ -15,3 +15,5 @@ The tests of bugs 15 and 144 are newer than 8d6a4501.
 | `TestAVMCannotBreakIn` has a probe in place of an announcement. | Right, since the old row required bug 966. But nothing then covered the drop that remains after a move. | `TestAVMThatHasJustMovedFloodsNoAnnouncement` does. |
 
 550 runs of the simulation passed with the new rollouts, and with neither of the two allowances. So their cases are rare, and we judged both by reading.
+
+A second review, by reading, found these still looser than at 03e355b1. Bug 144's table checks a lapse of 1,000 hours and not the exact one, and no longer checks that a guest agent is seen in the XML. The simulation's excuse for a recovered VM never expires.

@@ -7,11 +7,10 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 
 | Bug | What happens | Cause, and what was tried |
 | --- | --- | --- |
-| [869](bug-800-a-restart-boots-a-replaced-image.md) | A reboot boots a base image without the writes in its overlay. | Only the check before the shutdown looks for that. |
-| [A lead of 870](bug-870-a-discarded-copy-gets-its-name.md) | A running domain with local disks died, once. The cause is not known. | About 40 more kills did not repeat it. |
 | [K14, and the rest of 512](bug-512-a-command-before-the-first-run.md) | A VM with a local disk loses its memory, and must boot again. | Nothing proves that the guest never ran there. [One fix](older-limits-of-disks.md) is left to try. |
 | [The rest of 690](bug-690-a-staged-copy-gets-a-vm-killed.md) | The kernel could kill a running VM in place of an incoming copy. | By reading. The copy has no guard, or other programs take the guard's ballast. |
 | [K6, and the rests of 762 and 961](bug-762-a-neighbours-stalled-share.md) | A linked clone loses its base image. | By reading. Ferry has never read the clone's header. |
+| [The rest of 995](bug-995-a-base-taken-for-a-cd.md) | An evacuated domain could boot on another base image. | By reading. A save identifies the file at the path, and not the one that QEMU has open. |
 | [The rests of 507, 630 and 730](bug-507-edits-during-a-stopped-move.md) | A domain loses a change of its autostart flag or definition. | By reading. libvirt has no conditional edit, and no way to bar a change of the flag. |
 | [K7, K8 and K9](older-limits-of-disks.md) | A VM loses writes, or boots an old disk, and Ferry does not notice. | Locks bind only those who take them, an overwrite looks like an offline edit, and no client sees `async`. |
 | [K3, and the rest of 902](bug-640-a-false-fence.md) | Two copies of a VM run. | A host that answers nobody looks the same with and without power. |
@@ -35,6 +34,7 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [K26, K27, and the rest of 922](bug-922-profiles-of-a-crowded-host.md) | An estimate is wrong by a factor of two to four, or an accepted drain misses its deadline. | Admission goes by configured rates, and counts no cores. Not tried. |
 | [K25, and the rests of 558 and 805](bug-558-disks-that-pass-a-dry-run.md) | A dry run passes a move that then fails or waits. | The dry run counts no time for a disk's bitmap, and only the source knows which files it sends. Large definitions and ROMs could be checked, which was not tried. |
 | [The rest of 542](bug-542-a-stopped-vm-cannot-start.md) | A drain gives a stopped VM to a host that cannot start it. | The place must be emptied. |
+| [The rest of 1081](bug-1081-aborted-for-a-dead-vm.md) | A drain or a return lists a dead VM as `aborted`. | By reading. Only `ferry move` says `unknown` then. |
 | [The rests of 276, 380, 423 and 816](bug-276-short-flaps.md) | VMs move to a faulty host. | Not tried. The leader sees only its own polls and failed moves. |
 | [The rest of 390](making-room.md) | A drain is refused although a plan exists. | The search is bounded. A better one was not tried. |
 | [The rest of 94](bug-94-a-refusal-that-does-not-add-up.md) | `ferry trial` is refused for no good reason. | Nine later trials passed. No fix was tried. |
@@ -51,19 +51,21 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 
 | Bug | What happens | Cause, and what was tried |
 | --- | --- | --- |
-| [The rest of 781, or K43](bug-781-a-domain-that-runs-the-store.md) | The control plane does not come back after a power cut. | An adoption refuses only the leader's domain, and one that libvirt has seen with a member's address. |
 | [K45, and the rest of 11](bug-11-destination-cannot-run.md) | A VM stays paused until you act. | Resuming the old copy could run the VM twice. |
 | [K51 and K52](lost-writes.md) | A guest waits in `disk-error`, or its QEMU aborts. | Not tried. |
 | [The rests of 148 and 97](bug-148-a-guest-that-ends-in-mid-copy.md) | A domain's reboot takes 30 s longer, or libvirtd crashes. | libvirt waits 30 s for a stop that has already come, and then kills QEMU. No further fix was tried. |
 | [51 and 162](bug-51-silent-guest.md) | An emulated guest stopped answering for good, once, and an incoming copy never started, once. | Neither has been seen again. |
 | [The rest of 853, or K44](bug-853-a-restart-holds-up-local-disks.md) | Stopped VMs with local disks neither boot nor move. | The restart cannot be told from a restore of every drive. |
+| [996](bug-996-a-retired-controllers-name.md) | Stopped VMs with local disks wait for an unrelated host. | The list of controllers only grows. Not tried. |
 | [488, and the rest of 489](bug-489-a-disk-whose-source-is-lost.md) | A running VM with local disks cannot move again. | The rule for labels never relies on the ledger. |
 | [A lead on local disks](leads-on-local-disks.md) | A domain with a local disk cannot return to its old host. | The old host cannot tell that base from a template. |
+| [The rest of 993](bug-993-an-image-without-a-disk.md) | A domain with shared disks cannot move. | The destination remembers only the files that came with a disk. |
 | [A cost of 321](bug-321-an-unseen-snapshot.md) | `ferry host evacuate` refuses a domain. | Its log of images has no place that other hosts see. |
+| [The rest of 1004](bug-1004-a-touched-cd-stops-an-evacuation.md) | No flag evacuates a domain. | The saved definition names the earlier file. |
 | [K47, K48 and K49](leads-on-promises-of-time.md) | Moves abort, stay in doubt or lose their prepared copies, and VMs slow beyond their `max_slowdown`. | Not played again. Bugs 791 and 922 were two causes. K49, throttled domains that did not finish under faults, is not explained. |
-| [A refused stop](bug-810-a-stop-before-the-first-save.md) | `ferry vm stop --force` is refused after about two minutes. | An independent review saw it. The stop waits for a definition that the host cannot describe. |
+| [The rest of 1000](bug-1000-a-forced-stop-and-a-stalled-share.md) | `ferry vm stop --force` exits 3, although the domain stops. Its next start does not notice a replaced disk. | An independent review saw it twice. libvirt's destroy times out, and the saved outline identifies no file. Not tried. |
 | [K46, and the rest of 176](store-recovery.md) | The store stops, or VMs neither move nor boot. | A restart and a rollback look alike to all who answer. |
-| [The rest of 968](bug-968-revoking-the-last-controller.md) | No command works. | The controllers do not know the members' names. |
+| [The rests of 968 and 1023](bug-1023-revoking-the-stores-majority.md) | No command works. | Each controller counts by itself. |
 | [The rest of 219](bug-219-a-guest-without-keeper-or-agent.md) | A guest stays paused or throttled, or its disk stalls. | Nothing is left to start another keeper. |
 | [K53](libvirt.md) | Queries of libvirt's statistics hang. | Its QEMU's process is stopped. |
 | [K56](qemu.md) | An emulated guest crashes or hangs as it boots. | It happens without Ferry too. |
@@ -86,7 +88,6 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [The rest of 22](bug-22-definitions-from-sources.md) | One host makes another's libvirt or QEMU open a file. | The last release's guide mounts without `nosymfollow`, so the doctor does not fail. |
 | [396](bug-396-two-lookups-that-are-both-wrong.md) | A frame could reach another tenant. | Closing it changes tables that a new agent takes over from a running one. |
 | [K31 to K34, K37 to K39, and the rests of 33 and 78](adversary.md) | An intruder reads or takes VMs, reads tenants' packets, or blocks drains. | Not tried. |
-| [The rest of 675](bug-675-viewers-read-a-rollouts-command.md) | A viewer could read a rollout's command, with any password in it. | By reading. The store hides only domains' definitions from viewers. |
 
 ## Unexplained failures
 
@@ -95,6 +96,7 @@ These came while the gate shared its cores with other labs.
 - In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, [probably at its full queue](bug-920-frames-from-before-the-move.md).
 - In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
 - The store's `TestNoWriteIsLostWhenEveryDiskFills` once did not settle, and in `TestAViewerJoinsReadsAndIsRefusedChanges` no host once stored a revocation in time.
+- `TestAnEvacuationVouchesForNoOtherHost` once failed on two crowded cores, probably because the controller lost its lead twice.
 - Of 56 stories of the audit at 03e355b1, five failed besides bug 56's: `scale-lag`, `rounds-upgrade`, `rounds-guests`, `rollout-minor` and `rollout-losses`. They had unexcused silences of about a second, a route of 1.6 s,
   and moves that ended seconds past their deadlines. `scale-lag` and `rollout-losses` then passed once each with less load, and later code.
 
@@ -107,10 +109,15 @@ These are older.
 
 ## Leads
 
-- The alert on dropped frames does not count `not_here`, so by reading a wrong route's drops do not page.
-- A domain whose source copy dies while its destination is dead is listed as `moving` until `ferry host down`, which no answer names.
-- A restart of libvirtd once counted as an edit of a transient domain that has no USB controller, so its evacuation was refused.
 - A host whose MTU falls under its running VMs stays `ready`.
-- In the simulation, a drain was once accepted without `--now` just after the clocks had leapt towards a schedule, and a rack was once called safe as a host with a VM changed into it. Neither was traced.
-- `rack-slice`'s worst silence was [longer than with 8d6a4501](cost-of-the-fixes.md) in three runs of three.
+- The simulation's seed 5000002821 fails, and is not traced: a drain ends partial, although one more move would have made room.
+- By reading, `--fenced` covers a host that dies and is declared down [after the check](bug-1040-silent-during-the-probes.md).
+- By reading, a restart of the store during an evacuation leaves it marked as under way, so a later one could boot a guest that had shut itself down.
+- By reading, a rollout's terminal that is cut off for 30 s permits `undrain` while its command still runs.
+- A controller that is restored from a whole disk's image, or from a copy made before the upgrade, [can trust its old revocations](bug-1062-a-copied-controller.md).
+- A page that an operator saves shows a rollout's command.
+- A wrong route's drops [do not page](bug-1024-a-wrong-route-does-not-page.md) on a host with a stopped VM, and traffic to a disconnected external VM may page.
+- A job that needs room from a paused job is refused as taking "1000h", without that job's name.
+- A memory guard that SIGQUIT ends is not replaced.
+- A drain's worst silence was [mostly longer than with 8d6a4501](cost-of-the-fixes.md).
 - The entries on [the controller](leads-of-the-controller.md#true-by-reading-and-not-changed), [local disks](leads-on-local-disks.md#neither-shown-nor-ruled-out) and [a first trial](first-trial.md#what-went-wrong) have more.

@@ -50,3 +50,10 @@ of twice there, and twice of twice in the test, whose three domains boot togethe
 | `TestDomainsAreDrainedAndBroughtHomeTenTimes` | 03e355b1 | **failed** in its first drain, with bug 791's aborts |
 | the same | 35027cfa, with the fix of 791 | stopped for lack of time, after 2 drains and 2 returns had each moved all four VMs. Its last checks did not run. |
 | `TestADomainRunsOnceWhateverIsKilledInItsMove` | 03e355b1 | stopped for lack of time, after about 30 faults and no failure |
+
+## Runs at eb440d4e
+
+Eight tests ran once each, in turn, on four cores that other work shared. All passed, in 5 to 13 minutes each.
+
+`TestAFleetIsUpgradedUnderADrain` from 8d6a4501, `TestTheInstallationGuideWorksWithRealSSHAndSystemd`, `TestTheAuthorityIsRotatedUnderSystemd`, `TestTheLibvirtGuideWorks`, `TestAHostShutsItsGuestDownFirst`,
+`TestATrialMovesAGuestAndLeavesNothingBehind`, `TestAFrozenAgentLeavesNoDomainPaused` and `TestAGuestOnVhostNetLosesNothingThroughMoves`.
