@@ -1,6 +1,6 @@
 # Bug 1081: a move says `aborted` for a dead VM
 
-**Fixed.** An independent review of the fleet's orders found it.
+**Fixed in part.** An independent review of the fleet's orders found it.
 
 **How it showed.** A VM's host had lost power. `ferry move` with a deadline of 6 s, or a move that was cancelled, ended as `aborted`, which says that the VM runs on its source. It was never corrected.
 

@@ -34,7 +34,7 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [K26, K27, and the rest of 922](bug-922-profiles-of-a-crowded-host.md) | An estimate is wrong by a factor of two to four, or an accepted drain misses its deadline. | Admission goes by configured rates, and counts no cores. Not tried. |
 | [K25, and the rests of 558 and 805](bug-558-disks-that-pass-a-dry-run.md) | A dry run passes a move that then fails or waits. | The dry run counts no time for a disk's bitmap, and only the source knows which files it sends. Large definitions and ROMs could be checked, which was not tried. |
 | [The rest of 542](bug-542-a-stopped-vm-cannot-start.md) | A drain gives a stopped VM to a host that cannot start it. | The place must be emptied. |
-| [The rest of 1081](bug-1081-aborted-for-a-dead-vm.md) | A drain or a return lists a dead VM as `aborted`. | By reading. Only `ferry move` says `unknown` then. |
+| [The rest of 1081](bug-1081-aborted-for-a-dead-vm.md) | A job lists a dead VM as `aborted`. | An independent review showed it. Only `ferry move` says `unknown`, and only while the source is silent. |
 | [The rests of 276, 380, 423 and 816](bug-276-short-flaps.md) | VMs move to a faulty host. | Not tried. The leader sees only its own polls and failed moves. |
 | [The rest of 390](making-room.md) | A drain is refused although a plan exists. | The search is bounded. A better one was not tried. |
 | [The rest of 94](bug-94-a-refusal-that-does-not-add-up.md) | `ferry trial` is refused for no good reason. | Nine later trials passed. No fix was tried. |

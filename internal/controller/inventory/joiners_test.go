@@ -71,3 +71,12 @@ func TestAHostJoinsACordonedRackWhileNoControllerRuns(t *testing.T) {
 		bug.Errorf("r0h1 stays open")
 	}
 }
+
+// The host has joined, been cordoned, and been uncordoned by name, all while this controller was cut off.
+func TestAControllerThatWasCutOffUndoesNoUncordon(t *testing.T) {
+	bug := knownbug.Expect(t, 997, "cordoned again")
+	defer bug.End()
+	if len(owedToR0h1(loaded(heldBy(r0h0, cordonOfR0)), loaded(heldBy(r0h0, cordonOfR0), r0h1))) > 0 {
+		bug.Errorf("r0h1 is cordoned again")
+	}
+}
