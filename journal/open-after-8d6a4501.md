@@ -110,6 +110,9 @@ These are older.
 ## Leads
 
 - A host whose MTU falls under its running VMs stays `ready`.
+- The last independent check of the promises played four loads at a0d5804b, with stand-ins. No write was undone, and no VM ran twice. In one load, after a restore and a rewind of the store, a lost rollout kept its rack closed
+  83 s after its command had ended; the review suspects `strangeClaim`. Another, with no faults, had silences of 63 and 72 ms on a crowded machine.
+- A first preparation of two racks with `--ignore-spread` took 11 s in two labs, and its repeats took 1 s.
 - The simulation's seed 5000002821 fails, and is not traced: a drain ends partial, although one more move would have made room.
 - By reading, `--fenced` covers a host that dies and is declared down [after the check](bug-1040-silent-during-the-probes.md).
 - By reading, a restart of the store during an evacuation leaves it marked as under way, so a later one could boot a guest that had shut itself down.
