@@ -1,12 +1,12 @@
 # The audit's results
 
 Independent reviews set Ferry against [the frozen list of promises](promise-list.md), with every node as its own process. This is the latest result: commit 47fa017, seed 8301.
-**No VM ran twice, and no confirmed write was lost from a disk. It found three new bugs:** [153](bug-153-missed-write-unreported.md) (P8), [154](bug-154-spread-beside-a-doubt.md) (P35) and [158](bug-158-sequence-after-two-restores.md) (P24).
-Five known bugs broke promises too: [14](bug-14-keeper-kills-vm.md), [15](bug-15-missed-write-committed.md), [56](bug-56-late-routes.md), [110](bug-110-a-restored-rack.md) and [118](bug-118-a-stuck-keeper-holds-up-its-host.md).
+**No VM ran twice, and no confirmed write was lost from a disk. It found three new bugs:** [153](bugs/bug-153-missed-write-unreported.md) (P8), [154](bugs/bug-154-spread-beside-a-doubt.md) (P35) and [158](bugs/bug-158-sequence-after-two-restores.md) (P24).
+Five known bugs broke promises too: [14](bugs/bug-14-keeper-kills-vm.md), [15](bugs/bug-15-missed-write-committed.md), [56](bugs/bug-56-late-routes.md), [110](bugs/bug-110-a-restored-rack.md) and [118](bugs/bug-118-a-stuck-keeper-holds-up-its-host.md).
 It did not run the fixes since 47fa017, and it missed the other bugs from 133 on, which [other reviews](README.md#bugs) found. Earlier runs found bugs 70, 74, 75, 80 to 83, 90, 91, 94 and 96.
 
 At df94010, which has all the later fixes, six stories passed with seed 9401: `rounds-upgrade` from 4cce483, `rounds-losses`, `store-restore-settings`, `answers-not-safe`, `answers-host-joins` and `answers-return-after-wipe`.
-That commit departs from the list in two known ways. A restore no longer wins after `ferry store begin --without` its member (P67, [bug 134](bug-134-a-restore-overrules-a-waiver.md)). And a host that lies across a restore can hold up
+That commit departs from the list in two known ways. A restore no longer wins after `ferry store begin --without` its member (P67, [bug 134](bugs/bug-134-a-restore-overrules-a-waiver.md)). And a host that lies across a restore can hold up
 other hosts' drains, which [the simulation now excuses](later-long-checks.md) (P120).
 
 ## Repeating it

@@ -1,7 +1,7 @@
 # The reflector's window subtracts the base round trip
 
 **Problem.** The window took every slow acknowledgement for a queue on the reflector's own link. With 250 ms on every host's way back, it sent one small window in each round trip,
-and measured a fast link as a thin one ([bug 56](bug-56-late-routes.md)). Hosts that are merely far away or busy lowered the pace of handovers in the same way.
+and measured a fast link as a thin one ([bug 56](bugs/bug-56-late-routes.md)). Hosts that are merely far away or busy lowered the pace of handovers in the same way.
 
 **Design.** Only a write that enters an empty window can raise the base, since no write of ours is ahead of it. Any write can lower it. The measure is the last look at which the write had
 *not* arrived, so a stall of the reflector does not count. A write counts as queued only beyond the base, and the window holds one round trip of data on top of its queue.

@@ -3,7 +3,7 @@
 **Decision.** Both hosts measure a moving VM's port, and the outcome gives its drops and longest wait. Agents keep their threads and
 their connections off busy and pinned guests' cores. The lab runs its shapers off a busy VM's core.
 
-**The problem** was [bug 68](bug-68-busy-vm-falls-behind.md): a stand-in under 45,000 requests a second lost tens of thousands in a move, which reported nothing.
+**The problem** was [bug 68](bugs/bug-68-busy-vm-falls-behind.md): a stand-in under 45,000 requests a second lost tens of thousands in a move, which reported nothing.
 
 **Method.** All runs had eight cores of a shared machine, whose 32 cores had a load average of 45 to 300. Versions alternated. The VM has 2 GiB, writes 300 MB/s
 (zipf, a tenth of its memory), has two clients, and moves there and back over 10 Gb/s. The counts are sound, and the times are noisy.
@@ -60,7 +60,7 @@ dials again if either host objects. That choice is made once, so it does not fol
 ## The port
 
 - **Growing a port for a move loses frames.** A TAP lost 33 of 77,466 frames while its length was changed 100 times. So a port has its full length from the start.
-- **65,536 frames were refused.** Linux 7.3 allows 32,767, which a port now holds. A domain's TAP keeps 16,384, to bound its memory ([bug 27](bug-27-queues-and-pauses-of-domains.md)).
+- **65,536 frames were refused.** Linux 7.3 allows 32,767, which a port now holds. A domain's TAP keeps 16,384, to bound its memory ([bug 27](bugs/bug-27-queues-and-pauses-of-domains.md)).
 - A stand-in's pause waits up to a second for its port to empty, as a guest's already waited for its TAP. We did not measure this or the longer port by itself.
 
 ## Measuring a wait

@@ -20,7 +20,7 @@ every few seconds. Property tests ran 50,000 cases and more, instead of 100. Tha
 | nothing, but a drain's estimate leapt from 4 s to 59 s, of 60 | **A bug.** A host that stalls for a second counts as slow for ten. A move that was forecast at that rate could be given up at once. | The move waits until the host no longer counts as slow. |
 | a Linux guest died while booting, and another hung | **Two races in QEMU 7.2's emulator**, between a guest's CPUs. The crash is certain, and the hang's cause inferred. When provoked, they crashed or hung 20 guests of 36 on two CPUs, and none of 63 on one. | Guests boot on one CPU, and the log says how a VM died ([qemu.md](qemu.md#guests-that-never-booted)). |
 | `ferry store status`, in the installation guide | **A bug.** It gave a handshake and an answer half a second. So did `store restore`, which then took a running member for stopped. | five seconds |
-| a libvirt test's guest hung after one move of about 30 | QEMU 7.2 misses an emulated guest's writes ([bug 20](bug-20-emulated-domains.md)), even a boot sector's: a guest that was stopped inside its BIOS arrived with an old stack. One that only counts differed after 3 moves of 4. | The tests' domains get 8 KiB more memory, for which QEMU tracks writes correctly (`libvirtd.TrackSmallGuests`). |
+| a libvirt test's guest hung after one move of about 30 | QEMU 7.2 misses an emulated guest's writes ([bug 20](bugs/bug-20-emulated-domains.md)), even a boot sector's: a guest that was stopped inside its BIOS arrived with an old stack. One that only counts differed after 3 moves of 4. | The tests' domains get 8 KiB more memory, for which QEMU tracks writes correctly (`libvirtd.TrackSmallGuests`). |
 | a test's false route never spread | The controller cancelled the test's move within 10 ms, before the lying host had advertised the route. | The controllers are frozen until the reflector has passed it on. |
 | starved Linux guests "lost" the last requests of a run | Clients listened for only 250 ms after the end. | They ask once more, and wait up to 3 s for that answer. |
 | a reflector's test could not connect | An endpoint gives up after 250 ms and dials again. The test dialled once. | Tests make their own connections. |
@@ -158,7 +158,7 @@ and the vCPUs lost 11 to 28% of their time to their host. Guests, agents and pro
 - The audit now runs after `./test`, with one lab for every eight cores. That makes CI about five minutes longer.
 - `./test` gives out the second half of the machine only while a fifth of the cores' time is idle, and only gradually in its first minute. Without that ramp, its first labs still left under a tenth idle for half a minute.
 
-No test's limits, workload or seed changed. The one other failure of that run was [bug 133](bug-133-a-registers-old-stop.md).
+No test's limits, workload or seed changed. The one other failure of that run was [bug 133](bugs/bug-133-a-registers-old-stop.md).
 
 ## A disk that was busy for a moment
 

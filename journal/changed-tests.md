@@ -6,7 +6,7 @@ The tests of bugs 15 and 144 are newer than 8d6a4501.
 | Change | Verdict | Now |
 | --- | --- | --- |
 | Bug 144: the row in which a reboot lapses became a marked test. | As strict while the mark stays: with no lapse, the marked test failed. | The table has a row for the lapse again, which failed too. |
-| Bug 15: a test of the check alone replaced one of the rule. | Looser. It passed if no pause used the check. | [A test plays the pause](bug-15-missed-write-committed.md). |
+| Bug 15: a test of the check alone replaced one of the rule. | Looser. It passed if no pause used the check. | [A test plays the pause](bugs/bug-15-missed-write-committed.md). |
 | The audit's QEMUs get `-D`. | As strict in what it judges, but it no longer covers the redirection of QEMU's log. | Left. Ferry redirects no QEMU that has `-trace`, which is the audit's witness. `test/imagelog_test.go` covers the redirection. |
 | The simulation lets a VM boot on a safe host that lies about doubt. | Looser than its reason: it excused any boot there. | It excuses only a VM that an operator has tried to recover. |
 | The simulation lets a return be committed although a stopped VM stayed away. | No looser for any earlier run, since it concerns only the new runs with local disks. | Left. A stopped VM whose home is held is skipped by design. |

@@ -8,12 +8,12 @@ All runs had three cores of a machine whose load was between 50 and 170. They sh
 
 | Bug | Finding | How it was found |
 | --- | --- | --- |
-| [275](bug-275-a-link-returns-without-its-agent.md) | A host that was passed over forwards by old routes if only its link returns. | A stated limit, played out |
-| [276](bug-276-short-flaps.md) | Hosts that flapped for 300 to 400 ms got VMs, and 932 requests were lost. | The judge's rule, once widened |
-| [277](bug-277-a-dead-host-in-the-rack.md) | A dead, empty host keeps its own rack unsafe. | 100 modelled hosts |
-| [278](bug-278-aborted-and-then-lost.md) | A move was called `aborted` after its VM had died. | The record of an old audit |
+| [275](bugs/bug-275-a-link-returns-without-its-agent.md) | A host that was passed over forwards by old routes if only its link returns. | A stated limit, played out |
+| [276](bugs/bug-276-short-flaps.md) | Hosts that flapped for 300 to 400 ms got VMs, and 932 requests were lost. | The judge's rule, once widened |
+| [277](bugs/bug-277-a-dead-host-in-the-rack.md) | A dead, empty host keeps its own rack unsafe. | 100 modelled hosts |
+| [278](bugs/bug-278-aborted-and-then-lost.md) | A move was called `aborted` after its VM had died. | The record of an old audit |
 | 279 | `ferry vm list GROUP` called 29 of 20,000 running VMs `lost`. | Lists during a drain |
-| [280](bug-280-an-empty-rack-takes-promised-room.md) | A drain of an empty rack took the room of an earlier drain, which ended `partial`. | Explaining every job that did not finish |
+| [280](bugs/bug-280-an-empty-rack-takes-promised-room.md) | A drain of an empty rack took the room of an earlier drain, which ended `partial`. | Explaining every job that did not finish |
 
 The last two broke no invariant that a small fleet or a judge of safety checks. Bug 279 needed a list that was slow enough for a move to end within it. Bug 280 first looked like the work of three frozen leaders.
 

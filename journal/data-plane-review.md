@@ -9,13 +9,13 @@ Each was reproduced in a lab, and each is fixed.
 
 | Bug | What was wrong | How it was found |
 | --- | --- | --- |
-| [260](bug-260-a-domain-swallows-two-frames.md) | Without vhost-net, 9 of 36 moves of a domain lost a request, with no fault. | A drain between versions had lost one. Moves on one version lost them too, which ruled the versions out. A trace of QEMU's reads then explained all of 16 moves. |
-| [261](bug-261-a-dry-run-passes-unusable-things.md), [262](bug-262-an-old-saved-image.md) | The dry run passed an unusable destination, or one that would restore old memory. | Reading which properties the checks compared, and breaking the others. |
-| [263](bug-263-a-damaged-vm-passes-the-dry-run.md) | A damaged VM passed the dry run, and its move was tried until the deadline. | A planted write, while trying the fix of bug 218. |
-| [264](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Restarting a domain ended its drain, which blamed the storage. | Running each of 14 `virsh` commands just as a move began. |
-| [265](bug-68-busy-vm-falls-behind.md#bug-265-the-count-of-drops-began-too-early) | A move warned of lost traffic, and none was lost. | A trace of the kernel's drops showed a bridge's multicast at a new TAP. With broadcasts on that bridge, 19 of 20 moves warned. |
-| [266](bug-266-a-rewound-host-passes-for-shared-storage.md), [267](bug-267-two-labels-for-one-domain.md) | A local disk was reported as moved, and had not moved or could not boot. | Rewinding a host's drive, and taking an external snapshot between two moves. |
-| [268](bug-268-a-profile-from-another-host.md) | Preparing a domain hung if its agent was of 85a756e2. | Running one rack with that agent. |
+| [260](bugs/bug-260-a-domain-swallows-two-frames.md) | Without vhost-net, 9 of 36 moves of a domain lost a request, with no fault. | A drain between versions had lost one. Moves on one version lost them too, which ruled the versions out. A trace of QEMU's reads then explained all of 16 moves. |
+| [261](bugs/bug-261-a-dry-run-passes-unusable-things.md), [262](bugs/bug-262-an-old-saved-image.md) | The dry run passed an unusable destination, or one that would restore old memory. | Reading which properties the checks compared, and breaking the others. |
+| [263](bugs/bug-263-a-damaged-vm-passes-the-dry-run.md) | A damaged VM passed the dry run, and its move was tried until the deadline. | A planted write, while trying the fix of bug 218. |
+| [264](bugs/bug-264-a-refusal-of-a-domain-that-has-ended.md) | Restarting a domain ended its drain, which blamed the storage. | Running each of 14 `virsh` commands just as a move began. |
+| [265](bugs/bug-68-busy-vm-falls-behind.md#bug-265-the-count-of-drops-began-too-early) | A move warned of lost traffic, and none was lost. | A trace of the kernel's drops showed a bridge's multicast at a new TAP. With broadcasts on that bridge, 19 of 20 moves warned. |
+| [266](bugs/bug-266-a-rewound-host-passes-for-shared-storage.md), [267](bugs/bug-267-two-labels-for-one-domain.md) | A local disk was reported as moved, and had not moved or could not boot. | Rewinding a host's drive, and taking an external snapshot between two moves. |
+| [268](bugs/bug-268-a-profile-from-another-host.md) | Preparing a domain hung if its agent was of 85a756e2. | Running one rack with that agent. |
 
 ## The cipher
 

@@ -11,17 +11,17 @@ The worst come first. Each was reproduced. Each is fixed, but for a part of bug 
 
 | Bug | What was wrong | What Ferry had taken as proof |
 | --- | --- | --- |
-| [364](bug-364-a-replaced-copy-arrives.md) | A prepared copy was replaced on the destination by `cp -a` and `mv`. The guest resumed on the stale file and lost 35 flushed records, and the drain said "safe to power off". | A file's name. |
-| 370 | A host died just after an external snapshot. The evacuation booted the base image, which dropped the overlay's writes. Ferry now looks for an overlay beside the image. The rest is [bug 321](bug-321-an-unseen-snapshot.md). | The stored definition. |
+| [364](bugs/bug-364-a-replaced-copy-arrives.md) | A prepared copy was replaced on the destination by `cp -a` and `mv`. The guest resumed on the stale file and lost 35 flushed records, and the drain said "safe to power off". | A file's name. |
+| 370 | A host died just after an external snapshot. The evacuation booted the base image, which dropped the overlay's writes. Ferry now looks for an overlay beside the image. The rest is [bug 321](bugs/bug-321-an-unseen-snapshot.md). | The stored definition. |
 | 368 | `virsh` started a `stopped` domain while its agent was dead. After `ferry host down`, `ferry vm start` ran a second copy without `--fenced`. | A record that says `stopped`. |
 | 369 | An evacuated host came back with an empty data directory, and libvirt autostarted a second copy. | A missing file. |
-| [361](bug-361-a-copied-image-passes-for-shared.md) | A copy of a template passed for a shared disk, so a restored host booted its old copy. | An extended attribute, which `cp -a` copies. |
-| [362](bug-362-a-host-without-notes-has-no-disks.md), [363](bug-363-a-removed-host-is-given-up.md) | After a restore, an old disk booted if the true disk's host had lost its notes, or had been removed. | A missing note or record. |
+| [361](bugs/bug-361-a-copied-image-passes-for-shared.md) | A copy of a template passed for a shared disk, so a restored host booted its old copy. | An extended attribute, which `cp -a` copies. |
+| [362](bugs/bug-362-a-host-without-notes-has-no-disks.md), [363](bugs/bug-363-a-removed-host-is-given-up.md) | After a restore, an old disk booted if the true disk's host had lost its notes, or had been removed. | A missing note or record. |
 | 366 | The move hook's `prepare` failed for a domain that was shut off. No host then had its definition, yet the drain succeeded. `FERRY_FROM` was empty too. | That a `prepare` succeeds if its `check` has. |
 | 371 | The source's agent was away for 100 s in a restart. The VM stayed stopped, although the drain had said that it would be booted. | |
-| [372](bug-372-a-domain-in-doubt-for-ever.md) | A domain died just as its local disks had arrived. It stayed in doubt, and the documented way out was refused. | |
-| [365](bug-365-a-disk-grows-under-its-copy.md) | A raw image that was grown during its move arrived at its old size. | The size at the start. |
-| [360](bug-360-holes-cost-time.md) | An almost empty qcow2 image of 100 GiB took 29 s to move, and one of 1 TiB missed a deadline of 60 s. Each now takes 2 s. | |
+| [372](bugs/bug-372-a-domain-in-doubt-for-ever.md) | A domain died just as its local disks had arrived. It stayed in doubt, and the documented way out was refused. | |
+| [365](bugs/bug-365-a-disk-grows-under-its-copy.md) | A raw image that was grown during its move arrived at its old size. | The size at the start. |
+| [360](bugs/bug-360-holes-cost-time.md) | An almost empty qcow2 image of 100 GiB took 29 s to move, and one of 1 TiB missed a deadline of 60 s. Each now takes 2 s. | |
 | 367 | A `leave` of the move hook that took 8 s made a good drain exit 1. | |
 
 Two smaller findings have no number:

@@ -318,7 +318,7 @@ These runs of 4cce483 and 0cf9636 alternated on one machine with 32 vCPUs. 0cf96
 | `sixteen-writers` | Wire ratio (limit 2.5) | **3.08, 2.51**, 2.38 | **2.84, 2.69, 2.59** |
 | `faster-than-the-link` | Outcomes as expected | 3 of 3, with one slowdown **beyond its policy** | 3 of 3 |
 
-**So a drain is about a tenth slower.** The likely cause is that each move now [reads its VM's memory once more](bug-15-missed-write-committed.md), but that was not measured by itself.
+**So a drain is about a tenth slower.** The likely cause is that each move now [reads its VM's memory once more](bugs/bug-15-missed-write-committed.md), but that was not measured by itself.
 In the run that ended `partial`, with 91 of 120 VMs moved and slowdowns beyond their policies, the machine's vCPUs waited 380 s for their host. In the others they waited 3 to 52 s. No run of 4cce483 met such a wait,
 so it is not known how that commit would have done. The runs that drained lost no request.
 
@@ -350,7 +350,7 @@ These runs of 4cce483 and bc55ff6 alternated too. bc55ff6 has the third round of
 | `very-thin-link` | Worst convergence, ms (limit 500) | **1,818, 4,691, 2,235** | 209, 198, 223 |
 | | The drain, s | 10.1, 7.8, 9.2 | 14.8, 14.6, 14.7 |
 
-**So drains on fast links are a tenth to a fifth slower, and small VMs are silent for longer,** probably because their pauses now [read their whole memory](bug-15-missed-write-committed.md).
+**So drains on fast links are a tenth to a fifth slower, and small VMs are silent for longer,** probably because their pauses now [read their whole memory](bugs/bug-15-missed-write-committed.md).
 bc55ff6 kept every promise and lost no request in all twelve runs. In the second run of 4cce483 the vCPUs waited 138 s for their host, and in the others 13 to 72 s.
 
 The last runs alternated 4cce483 with 820178a, which lacks only a few small fixes of the controller.
@@ -454,7 +454,7 @@ These machines' network stalls by itself, but a plain probe explained only about
 | Check, at commit 1cb0e79 | Result |
 | --- | --- |
 | [The controller's simulation](../docs/simulation.md) | A million steps, with no wrong answer. |
-| [A soak](release-checks.md#the-soak): 23,477 moves under 3,040 faults | No second copy, wrong memory or lost VM. **Five of 166 rounds failed** on lost requests or on an answer. The lab was at fault in one, and its judge in four, [whose guests were late for a reason that is not proved](bug-67-failed-soak-rounds.md). |
+| [A soak](release-checks.md#the-soak): 23,477 moves under 3,040 faults | No second copy, wrong memory or lost VM. **Five of 166 rounds failed** on lost requests or on an answer. The lab was at fault in one, and its judge in four, [whose guests were late for a reason that is not proved](bugs/bug-67-failed-soak-rounds.md). |
 | [The independent audit](release-checks.md#the-audit): 851 moves under 717 faults | No second copy, wrong memory or lost write. **One QEMU guest stopped answering for good** after its host was frozen, and the cause is not known. |
 
 On [hosts that are emulated](real-hosts.md), with systemd, KVM and NFS, three libvirt domains were drained and brought home ten times, with no ping lost and no byte wrong.

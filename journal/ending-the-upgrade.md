@@ -5,8 +5,8 @@ The leader migrates old records by itself, and the ledger's version lists the ho
 ## The problem
 
 Release 0.1.0 signed no settings, and its permits are good with any. Later code signed a VM's settings only at its next boot or change, and only once every agent could read them.
-So the upgrade never ended. An independent review of the design traced bugs [33](bug-33-a-hosts-policy.md) and [156](bug-156-a-backup-from-before-the-upgrade.md) to that.
-The code for old agents had spread to the inventory, the planner and the placing of new VMs, and had caused [bug 103](bug-103-an-old-host-comes-back.md).
+So the upgrade never ended. An independent review of the design traced bugs [33](bugs/bug-33-a-hosts-policy.md) and [156](bugs/bug-156-a-backup-from-before-the-upgrade.md) to that.
+The code for old agents had spread to the inventory, the planner and the placing of new VMs, and had caused [bug 103](bugs/bug-103-an-old-host-comes-back.md).
 
 Daemons of 0.1.0 are no longer supported, and those of the previous release read signed settings. So nothing is left for an operator to decide.
 

@@ -27,7 +27,7 @@ The agent looks at the times of a domain's files every second, and its status na
 - Viewers could read every document, so the store now hides these from them.
 
 **What is left open:** an edit in the host's last seconds is lost. libvirt has no hook on a definition's change, so nothing can be saved ahead of it.
-A change of images is the one edit that would lose writes, and [QEMU's image log](bug-321-an-unseen-snapshot.md) reveals that.
+A change of images is the one edit that would lose writes, and [QEMU's image log](bugs/bug-321-an-unseen-snapshot.md) reveals that.
 
 ## What a review found
 

@@ -25,7 +25,7 @@ The goal is stored after the guards have passed, so a refusal writes nothing. Go
 - **Commands on one VM are not queued.** A stop must be able to call off a reboot whose guest hangs, and a delete must not wait for a boot on stalled storage. The swaps of the VM's record put them in order, as before.
 - **`--fenced` is not stored.** It is the operator's word about one moment, and the next leader may come hours later.
 - **A reassignment is not stored,** since the job that asks for it is.
-- **A deletion is not a goal.** What must outlast it is stored in the write that removes the record ([bug 228](bug-228-a-deletion-is-cut-short.md)). It only calls goals off.
+- **A deletion is not a goal.** What must outlast it is stored in the write that removes the record ([bug 228](bugs/bug-228-a-deletion-is-cut-short.md)). It only calls goals off.
 
 ## Where the goal is stored
 

@@ -20,7 +20,7 @@ A killed QEMU logs nothing, so the lab also checks every 50 ms that each process
 
 ## Memory
 
-QEMU 7.2 [misses an emulated guest's writes](bug-20-emulated-domains.md). The tests already avoided that by giving their 32 MiB guests 8 KiB more, and the lab now does so for any size.
+QEMU 7.2 [misses an emulated guest's writes](bugs/bug-20-emulated-domains.md). The tests already avoided that by giving their 32 MiB guests 8 KiB more, and the lab now does so for any size.
 `ferry bench qemu` does not, so that its figures stay comparable.
 
 Ferry gives no digest for a domain, so `identical_memory` is `unchecked`. To fail every such run would hide the other eight promises, and to call it `held` would be false.

@@ -6,15 +6,15 @@ Independent reviews of maintenance, of the record of clients and of the design l
 
 | Lead | Bug |
 | --- | --- |
-| Hosts that are quickly evacuated stop no rollout. | [882](bug-882-an-evacuated-canary.md) |
-| Restarts are no progress to a rollout. | [883](bug-883-restarts-are-no-progress.md) |
-| A backup from during a return reopens a rack. | [884](bug-884-a-restored-return.md) |
-| A reboot during a drain or a return; a release during a restart. | [885](bug-885-orders-during-a-reboot.md) |
-| A plain drain takes over copies of `--ignore-spread`. | [886](bug-886-copies-that-break-a-spread.md) |
-| Three aborts for other reasons restart a VM. | [887](bug-887-a-restart-for-a-passing-fault.md) |
-| Admission ignores memory cgroups. | [888](bug-888-a-cgroups-limit.md) |
-| A restart's copy ignores `--bandwidth`, and a third host. | [889](bug-889-a-restarts-copy.md), whose cap is still open |
-| Last week's `--id` exits 0. | [890](bug-890-last-weeks-id.md) |
+| Hosts that are quickly evacuated stop no rollout. | [882](bugs/bug-882-an-evacuated-canary.md) |
+| Restarts are no progress to a rollout. | [883](bugs/bug-883-restarts-are-no-progress.md) |
+| A backup from during a return reopens a rack. | [884](bugs/bug-884-a-restored-return.md) |
+| A reboot during a drain or a return; a release during a restart. | [885](bugs/bug-885-orders-during-a-reboot.md) |
+| A plain drain takes over copies of `--ignore-spread`. | [886](bugs/bug-886-copies-that-break-a-spread.md) |
+| Three aborts for other reasons restart a VM. | [887](bugs/bug-887-a-restart-for-a-passing-fault.md) |
+| Admission ignores memory cgroups. | [888](bugs/bug-888-a-cgroups-limit.md) |
+| A restart's copy ignores `--bandwidth`, and a third host. | [889](bugs/bug-889-a-restarts-copy.md), whose cap is still open |
+| Last week's `--id` exits 0. | [890](bugs/bug-890-last-weeks-id.md) |
 
 ## Ruled out, by reading
 
@@ -26,7 +26,7 @@ Independent reviews of maintenance, of the record of clients and of the design l
 | `uncordon HOST` lifts its rack's cordon there. | `Host.Uncordon` means to: the operator has named that host. |
 | A schedule's risk rests on old profiles. | The risk is a forecast. The window's own admission does not use them (`IsWatched`). |
 | A late `undrain` reopens a safe rack. | Package `once` covers every call that changes something. |
-| A late terminal runs a command twice. | That is [bug 850](bug-850-a-command-runs-twice.md). |
+| A late terminal runs a command twice. | That is [bug 850](bugs/bug-850-a-command-runs-twice.md). |
 | `cancel` of a rollout exits 2 just after a wipe. | The store then has no such rollout. One that is put back belongs to no incarnation, and starts no command until an operator resumes it. |
 | `RemoveHost` misses an incoming disk. An owed boot outlasts `vm stop`. | See [the leads of domains and tools](leads-of-domains-and-tools.md). |
 
@@ -46,9 +46,9 @@ The tests of bugs 880 to 890, 972 to 974, 978 and 979 each ran at least 20 times
 
 | Entry | State |
 | --- | --- |
-| The rests of [110](bug-110-a-restored-rack.md) and [111](bug-111-safe-while-it-launches.md) | Fixed. |
-| The rest of [120](bug-120-a-released-domain-comes-back.md) | It no longer held, as a new test shows. |
-| The rest of [112](bug-112-a-deleted-server-comes-back.md) | Open, with a marked test. |
+| The rests of [110](bugs/bug-110-a-restored-rack.md) and [111](bugs/bug-111-safe-while-it-launches.md) | Fixed. |
+| The rest of [120](bugs/bug-120-a-released-domain-comes-back.md) | It no longer held, as a new test shows. |
+| The rest of [112](bugs/bug-112-a-deleted-server-comes-back.md) | Open, with a marked test. |
 | The rest of 136: `authority check` overlooks a forgotten host. | The host is then in no store, on no controller's disk and in no answering host's list. Nothing is left to learn of it from. |
 | The rest of 218: a damaged VM moves while only its silent source knows. | A source that is cut off cannot be told from one that has lost power, so waiting would block sound VMs for ever. The VM is marked once the source is back. |
 | K13: labels are lost with the store and every controller's disk. | Every copy but a backup is then gone. VMs that need the labels are refused, and not misplaced. The hosts' signed lists could carry them, which was not tried. |

@@ -12,8 +12,8 @@ Two independent reviews of 8d6a4501 left these suspicions. "Played" means once, 
 Both were played before and after the fix. The first try at the second allocated the holes after the round had ended. That changed the file's time of writing, so the copy blamed another program.
 The allocation now comes before the disk is read back. Its cost is the room, which the plan had always counted.
 
-A [pool's volume](bug-860-a-pools-volume.md) and a [disk that only the next boot has](bug-861-a-disk-of-the-next-boot.md) were refused too, and have entries of their own.
-A round's drain did let a guest exceed its `iotune` limits. That is [bug 868](bug-868-a-round-lifts-iotune.md).
+A [pool's volume](bugs/bug-860-a-pools-volume.md) and a [disk that only the next boot has](bugs/bug-861-a-disk-of-the-next-boot.md) were refused too, and have entries of their own.
+A round's drain did let a guest exceed its `iotune` limits. That is [bug 868](bugs/bug-868-a-round-lifts-iotune.md).
 
 ## Reproduced and left
 
@@ -24,8 +24,8 @@ Setting it aside was considered. But the source cannot tell it from a template, 
 
 | Lead | Why it no longer holds |
 | --- | --- |
-| An empty qcow2 image of 9 TiB cannot move. | Played: it moves, since [bug 558](bug-558-disks-that-pass-a-dry-run.md). |
-| `Adopt` accepts any shared base, or one that was replaced. Equal inode numbers pass for one file. A base that the destination has already is not flushed. | Not played. [Bugs 503 to 506](bug-503-a-replaced-base.md) cover all three. |
+| An empty qcow2 image of 9 TiB cannot move. | Played: it moves, since [bug 558](bugs/bug-558-disks-that-pass-a-dry-run.md). |
+| `Adopt` accepts any shared base, or one that was replaced. Equal inode numbers pass for one file. A base that the destination has already is not flushed. | Not played. [Bugs 503 to 506](bugs/bug-503-a-replaced-base.md) cover all three. |
 | A bitmap stays if `EndLog` fails. | `TestALogThatCannotBeEndedIsTriedAgain`. |
 | ACLs are dropped. | Not played. `localdisk/access.go` copies them. |
 | The data file of a stopped domain's backing image is not listed. | By reading, `imageWalk.add` lists it for every layer. |

@@ -27,7 +27,7 @@ persistent definition, so Ferry defines the domain itself, before the copy. It a
 
 ## One running copy
 
-This is the seal of release 0.1. [Bug 18](bug-18-commands-in-a-move.md) replaced it.
+This is the seal of release 0.1. [Bug 18](bugs/bug-18-commands-in-a-move.md) replaced it.
 
 The trial ran a diskless guest twice. It stopped the source's libvirtd after the transfer, and the next libvirtd resumed the source beside the destination.
 

@@ -3,7 +3,7 @@
 Ferry learns what a domain writes from a dirty bitmap on the *file's* node in its QEMU, below the format. The copy, the labels and the handover are then
 [those of its own guests](local-disks.md).
 
-The log as it is described here lost writes ([bug 501](bug-501-a-cleared-bitmap.md)) and could abort QEMU ([bug 502](bug-502-a-bitmap-that-aborts-qemu.md)). Those entries describe today's.
+The log as it is described here lost writes ([bug 501](bugs/bug-501-a-cleared-bitmap.md)) and could abort QEMU ([bug 502](bugs/bug-502-a-bitmap-that-aborts-qemu.md)). Those entries describe today's.
 
 ## The problem
 
@@ -51,7 +51,7 @@ A copy that is not `live` must have a hidden name. But libvirt needs the real on
 Four of the five domains failed the first run of that test, with three labs on five cores. The test took the state `unknown` for a crash, and a host has that state once it misses one poll of a second.
 Separate labs had missed polls in the same second. The test now waits for a known state, and also requires new flushes after every abort. Those four were then run again.
 
-The fault tests of the handover showed [bug 412](bug-412-a-move-blocks-what-it-waits-for.md), by passing slowly.
+The fault tests of the handover showed [bug 412](bugs/bug-412-a-move-blocks-what-it-waits-for.md), by passing slowly.
 
 ## Traps, and their tests
 
@@ -96,6 +96,6 @@ The rates of writes are of five seconds each, while the other benchmark may be c
 In eight such pairs the prepared domain made 93 to 113% of the other's writes, with a median of 100%. That method misses any cost which falls on both domains.
 
 A domain's last round of writes first began after its last pages, and waited for any round that had begun in the pause. It now begins once QEMU has sent its devices, and runs beside the last pages.
-We did not time that change by itself. Before it, and before [bug 331](bug-331-a-silence-outside-the-pause.md) was fixed, the silences were 173 and 178 ms, against 149 and 178 ms with a shared disk.
+We did not time that change by itself. Before it, and before [bug 331](bugs/bug-331-a-silence-outside-the-pause.md) was fixed, the silences were 173 and 178 ms, against 149 and 178 ms with a shared disk.
 
 The estimate of the prepared drain is 3.3 s, twice what it takes.

@@ -55,7 +55,7 @@ The server is a process of its own, in a mount namespace that lacks its drive's 
 would wait for each other. The FUSE mount has no path, and the loop device clears itself, so a killed lab leaves nothing.
 
 The drive tears writes at 4 KiB and not at 512 bytes, because ext4's superblock spans two sectors. Scenarios get drives only if they ask, or have a local disk, so that other scenarios
-need no FUSE. The drives found [bug 255](bug-255-removed-notes-come-back.md).
+need no FUSE. The drives found [bug 255](bugs/bug-255-removed-notes-come-back.md).
 
 ## The copy
 

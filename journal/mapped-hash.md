@@ -4,7 +4,7 @@
 
 ## The problem
 
-The check for [a missed write](bug-15-missed-write-committed.md) had raised small VMs' silence from 7 to 16 ms to about 30 ms at p99. A VM of real size got no check in its pause at all.
+The check for [a missed write](bugs/bug-15-missed-write-committed.md) had raised small VMs' silence from 7 to 16 ms to about 30 ms at p99. A VM of real size got no check in its pause at all.
 
 ## The hash
 

@@ -4,7 +4,7 @@ A modelled host runs the real agent, over keepers, pages, links and a kernel tha
 
 ## The problem
 
-[Ten racks stall the controller](bug-179-ten-racks-stall.md), and no test could show that. The simulation has ten hosts and charges no time for computing. The lab's extra endpoints have no agent.
+[Ten racks stall the controller](bugs/bug-179-ten-racks-stall.md), and no test could show that. The simulation has ten hosts and charges no time for computing. The lab's extra endpoints have no agent.
 Real agents would need about 180 GB before their first VM.
 
 ## Options

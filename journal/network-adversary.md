@@ -55,4 +55,4 @@ Hosts do not report their links, and a report would say nothing of the switches.
 ## What is not solved
 
 - A libvirt domain's port is its own TAP, which queues frames before they are cut up. By our reading, a domain that stops reading can hold 1 GiB of its host's memory in each queue.
-- The place of a large frame's checksum is left to the kernel to check. We have tested that only on Linux 7.3, and Ferry supports 6.7. Each agent now [proves it](bug-37-unwatched-limits.md).
+- The place of a large frame's checksum is left to the kernel to check. We have tested that only on Linux 7.3, and Ferry supports 6.7. Each agent now [proves it](bugs/bug-37-unwatched-limits.md).

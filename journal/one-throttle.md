@@ -1,6 +1,6 @@
 # One throttle for every VM
 
-The governor no longer knows the kind of VM. It stalls a VM for more than its policy's share only on evidence from a long pass, which holds for any pattern of writes. That rule has since been removed ([bug 59](bug-59-throttle-past-policy.md)).
+The governor no longer knows the kind of VM. It stalls a VM for more than its policy's share only on evidence from a long pass, which holds for any pattern of writes. That rule has since been removed ([bug 59](bugs/bug-59-throttle-past-policy.md)).
 
 **The problem.** A guest with spare CPU makes up for stalls, so it may be stalled for longer while it is seen to write fast enough. That rule broke
 `max_slowdown` for skewed writers ([the stop rule](stop-rule.md#the-throttle)), and was then switched off for stand-ins only. So no benchmark ran the code that

@@ -35,7 +35,7 @@ function of the finished job, so the controller and an attached client may both 
 
 ## What exit code 0 means for a drain
 
-*Drained* and *safe to power off* are separate answers, and exit code 0 at first meant only the former. That was [bug 42](bug-42-exit-code-of-a-drain.md):
+*Drained* and *safe to power off* are separate answers, and exit code 0 at first meant only the former. That was [bug 42](bugs/bug-42-exit-code-of-a-drain.md):
 0 now means both, and 4 means drained but not safe. A drain whose rack has filled again exits 1.
 
 ## What using it showed

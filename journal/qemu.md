@@ -167,7 +167,7 @@ Linux's warm-up under emulation hides the move's own silence, and QEMU had alway
 
 In those runs the guest's data shared a page with its code, so the emulator checked every store, and booting could take minutes. With that fixed, Ferry's silences were 437 and 132 ms, and QEMU's with multifd and TLS 12 to 55.
 
-In 2 of about 25 runs of QEMU 10 with multifd and TLS, the guest was silent from the request on, and never moved. That was [the benchmark's own fault](bug-440-a-collected-network.md), and not QEMU's.
+In 2 of about 25 runs of QEMU 10 with multifd and TLS, the guest was silent from the request on, and never moved. That was [the benchmark's own fault](bugs/bug-440-a-collected-network.md), and not QEMU's.
 
 We read the log of Ferry's last run. Its final pause took 26 ms, after at least four pauses had been called off for running late. So the pauses do not explain a silence of 383 ms. We suspect that the guest or its client
 waited for a core: the guest polls, and Ferry's whole lab shares the three cores, where QEMU's side has no daemons. The comparison needs a quiet machine before it says anything about either.

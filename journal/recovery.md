@@ -43,7 +43,7 @@ but no longer for one that is fenced. It used to need the host's removal.
 
 ### The heralds' wait
 
-[Bug 34](bug-34-unproven-moves.md) needs somebody outside the store and the controllers to know that a move may have happened.
+[Bug 34](bugs/bug-34-unproven-moves.md) needs somebody outside the store and the controllers to know that a move may have happened.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -87,7 +87,7 @@ The review proposed to replace about 3,700 lines by 1,500. That was weighed on p
 - **A backup of the whole ledger in place of the register.** Tombstones and the floor cannot simply be put back. The floor would lock out the claims of running VMs, and a tombstone would undo a restore
   that was meant to undo a deletion. Each kind of record would need its own rule again.
 - **A restore as an import into a running store.** The guide's steps restore onto a stopped member, and must keep working. That member would hold a file to import when it next starts, and a late start or an old copy
-  of its disk would overrule confirmed writes just as a restored disk can. The import would thus need all of today's ranking, and remove none. [Bug 134](bug-134-a-restore-overrules-a-waiver.md) was closed by ordering the two commands without clocks.
+  of its disk would overrule confirmed writes just as a restored disk can. The import would thus need all of today's ranking, and remove none. [Bug 134](bugs/bug-134-a-restore-overrules-a-waiver.md) was closed by ordering the two commands without clocks.
 
 ## Continuous backups
 

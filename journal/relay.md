@@ -56,11 +56,11 @@ A drain that is called off after libvirt's jobs have opened aborts the move, and
 
 ## What QEMU 7.2 misses
 
-Under emulation, QEMU 7.2 [leaves a page writable in the guest's TLB](bug-20-emulated-domains.md) as it takes the page off its log.
+Under emulation, QEMU 7.2 [leaves a page writable in the guest's TLB](bugs/bug-20-emulated-domains.md) as it takes the page off its log.
 
 | Option for the lab | Result |
 | --- | --- |
-| Give each domain 8 KiB more, so that QEMU goes page by page | What the lab did. The first sync then silenced a guest of 512 MiB for 0.5 s, one of 1 GiB for 0.8 to 1.8 s, and one of 2 GiB for 2.8 s. We first blamed the relay. Guests of up to 256 MiB kept it, which was [bug 331](bug-331-a-silence-outside-the-pause.md). |
+| Give each domain 8 KiB more, so that QEMU goes page by page | What the lab did. The first sync then silenced a guest of 512 MiB for 0.5 s, one of 1 GiB for 0.8 to 1.8 s, and one of 2 GiB for 2.8 s. We first blamed the relay. Guests of up to 256 MiB kept it, which was [bug 331](bugs/bug-331-a-silence-outside-the-pause.md). |
 | Read the whole memory again in the pause | Done for any domain whose pause has the time. At 2 GB/s, 2 GiB does not fit in 250 ms. |
 | **Read again the pages that QEMU has named since its first pass** | Chosen for emulated guests. Only those can be missed, once the guest has flushed its TLB and the memory has been compared once more. The lab's larger domains flush it twenty times a second. `pti=on` was tried first, and guests then fell seconds behind their clients on a loaded machine. |
 

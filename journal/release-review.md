@@ -14,16 +14,16 @@ Each was reproduced.
 | 483 | A host died just after a snapshot, and came back reinstalled. A plain `ferry vm start` booted the base image. | Fixed, and tried again. |
 | 484 | `--lose-state`, given for the loss that a refusal had named, also waived an image log that proved a switch. | Fixed, and tried again. |
 | 490 | A transient domain finished a block copy in the last second of its shutdown. Its reboot used the older image. | Fixed, and tried again. By reading, the gap remains for a domain that has no image log. |
-| [489](bug-489-a-disk-whose-source-is-lost.md), 488 | A source was lost, wiped or rewound just after a local disk had left it. The VM could not move again, and the reason given was false. | After a wipe, the reason is now true. The VM still needs an operator's `ferry recover --lose-writes`. |
+| [489](bugs/bug-489-a-disk-whose-source-is-lost.md), 488 | A source was lost, wiped or rewound just after a local disk had left it. The VM could not move again, and the reason given was false. | After a wipe, the reason is now true. The VM still needs an operator's `ferry recover --lose-writes`. |
 | 487 | A scenario with traffic to a group of several tenants failed before its first step. | Fixed, and tried again. |
 | 480 | A rollout cancelled a drain that was copying a stopped VM's disk. | Fixed. The fix was only read. |
 | 485, 486 | An evacuation refused a domain that had just moved, or whose QEMU had opened an image over QMP. | Fixed, and tried again. |
 | 492, 493, 494 | The lab's judge failed sound runs: a preparation that makes room, a modelled destination that dies before a commit, and a return after a move that made room. | Fixed. The review itself wrote the fix of 494. |
-| [481](bug-481-no-stop-for-a-domain.md) | `ferry vm stop` and `ferry vm reboot` refused domains. | Fixed, and tried again. |
+| [481](bugs/bug-481-no-stop-for-a-domain.md) | `ferry vm stop` and `ferry vm reboot` refused domains. | Fixed, and tried again. |
 | 491 | A suspended domain passed the dry run, and its drain then kept trying it. | Fixed, and tried again. |
 | 482 | A scenario could not drain hosts one by one and then reopen their rack. | Fixed in the lab. `ferry undrain` still needs the place as it was drained. |
 
-Bugs 483 to 486 and 490 were in the fix of [bug 321](bug-321-an-unseen-snapshot.md). Its proof was sound, but three paths to a boot skipped it. Reading when the check runs found those, and random faults did not.
+Bugs 483 to 486 and 490 were in the fix of [bug 321](bugs/bug-321-an-unseen-snapshot.md). Its proof was sound, but three paths to a boot skipped it. Reading when the check runs found those, and random faults did not.
 The four bugs of the judge and its clients needed two features in one scenario.
 
 These are left:

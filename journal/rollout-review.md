@@ -9,7 +9,7 @@ All runs had three cores of a machine whose load was between 30 and 200. They sh
 | Bug | Finding | Shown | State |
 | --- | --- | --- | --- |
 | 382 | A terminal was killed, its rollout cancelled, and the order repeated. The new rollout reopened the rack while the first command still ran, and 4 of 6 VMs died. | reproduced | fixed |
-| [380](bug-380-racks-that-fail-together.md) | Two racks of 28 hosts that lost power together were never put on probation, and 2 VMs died there. | reproduced, on modelled hosts | fixed |
+| [380](bugs/bug-380-racks-that-fail-together.md) | Two racks of 28 hosts that lost power together were never put on probation, and 2 VMs died there. | reproduced, on modelled hosts | fixed |
 | 386 | A patch that dropped VXLAN passed the canary. Every VM ended up unreachable, and the rollout exited 0. | reproduced | fixed |
 | 383 | Last month's `--id` with a new command ran nothing, and said "nothing old is left". | reproduced | fixed |
 | 388 | With agents of 85a756e2, a rollout said that every host had rebooted, and none had. | reproduced | fixed |
@@ -17,8 +17,8 @@ All runs had three cores of a machine whose load was between 30 and 200. They sh
 | 385 | Repeating an interrupted order, as the help advised, rebooted the whole fleet again. | reproduced | fixed |
 | 387 | One dead agent kept every rack unsafe. The dry run did not say so, and the rollout went on draining racks for nothing. | reproduced | fixed |
 | 389 | `--require` or `--if-stuck restart` made a VM on an old agent unmovable. | reproduced | fixed |
-| [381](bug-381-a-flapping-source.md) | A flapping host was never emptied of a VM whose copy outlasted one good spell. | reproduced | fixed |
-| [391](bug-391-a-path-that-flaps.md) | Nor is a host whose path to the other racks flaps. | reproduced | fixed |
+| [381](bugs/bug-381-a-flapping-source.md) | A flapping host was never emptied of a VM whose copy outlasted one good spell. | reproduced | fixed |
+| [391](bugs/bug-391-a-path-that-flaps.md) | Nor is a host whose path to the other racks flaps. | reproduced | fixed |
 | 390 | Of 8 uneven fleets of 64 to 96 hosts that would end 96 to 98% full, none could be drained. A greedy plan solved 3 of the 4 on which it was tried. | reproduced, on modelled hosts | fixed; one of the 8 is still refused |
 
 These have no number:
@@ -28,7 +28,7 @@ These have no number:
 - **Reproduced:** probation runs out while a rack is off. A modelled host that crashed every 9 s got three VMs once its rack was done, and they died. Ferry could see only one of those crashes. Fixed: the probation for a crash no longer runs out while its host is off.
 - **Reproduced:** a backup from the middle of an earlier rollout brings that one back, and the present one then cannot be put back. The terminal says so.
 - **Reproduced:** on these cores, sick-fleet.yaml moved 13 of its 20 VMs beside other labs, and 6 without them. None went to a sick host. The second run sent 1.5 GiB to move 0.75, and aborted 8 small VMs in its last second.
-- **Reproduced, and fixed as [bug 392](bug-392-a-pace-from-downloads.md) where the endpoints are simulated:** with the reflectors' links at 10 Mbit/s and 560 modelled hosts, the worst route took 0.88 to 0.96 s in four runs of four. One route to all hosts needs 0.1 s of that link. No quiet machine has repeated this.
+- **Reproduced, and fixed as [bug 392](bugs/bug-392-a-pace-from-downloads.md) where the endpoints are simulated:** with the reflectors' links at 10 Mbit/s and 560 modelled hosts, the worst route took 0.88 to 0.96 s in four runs of four. One route to all hosts needs 0.1 s of that link. No quiet machine has repeated this.
 - **Seen three times, cause unknown:** among 280 modelled hosts, routes took 1.0 to 2.0 s to reach a host of a flapping rack, which the judge did not excuse. Among 100, the worst of 160 moves took 93 ms.
 
 Every bug of the rollout came from an operator's ordinary mistake or from one standing fault. Random faults found none.

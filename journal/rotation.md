@@ -27,7 +27,7 @@ moved 48 to 68 times, and a VM at rest lost none of 1,699 to 2,496 pings. Afterw
 With the countersigning taken out, that last step fails. The guide also passed once on the real hosts, with a guest under KVM that was moved after each stage.
 The moving VM's packets are not counted, and no rotation has been tried on thousands of hosts.
 
-**A thief who is active meanwhile.** While both authorities are trusted, the old key can make a certificate. A controller once renewed it; now that takes [a pass](bug-72-old-key-in-a-rotation.md).
+**A thief who is active meanwhile.** While both authorities are trusted, the old key can make a certificate. A controller once renewed it; now that takes [a pass](bugs/bug-72-old-key-in-a-rotation.md).
 
 **Why the guide's warning stays.** Until the last step, the old key can make a certificate that every daemon obeys. A daemon must accept the old authority for as long as any holder has yet to renew, or moves would stop.
 A forged certificate has all that a true one has: the key chooses its name, role, date and generation. A list of the true holders' keys would tell them apart, but none can be trusted, since the old key can write

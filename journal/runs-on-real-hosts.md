@@ -9,7 +9,7 @@ although each should have four, so the hosts were starved: controllers lost thei
 | `TestFerryFollowsLibvirtAndNamesWhatCannotMove` | 55b6b520 | passed |
 | `TestOnlyADomainWhoseImagesAreKnownIsEvacuated` | 55b6b520 | passed |
 | `TestAKeeperIsReplacedWhileTheAgentsUnitIsStopped` | e0900663 | passed |
-| `TestADiskOnNFSSurvivesItsServersFaults` | 55b6b520 | **failed:** [bug 790](bug-790-a-discarded-copy-that-cannot-end.md) |
+| `TestADiskOnNFSSurvivesItsServersFaults` | 55b6b520 | **failed:** [bug 790](bugs/bug-790-a-discarded-copy-that-cannot-end.md) |
 | the same, run to read the stacks | e0900663 | passed |
 | the same | with the fix of 790 | passed |
 | `TestAFleetIsUpgradedUnderADrain`, from 8d6a4501 | 55b6b520 | **failed:** the prepared copies were sent again; all its other checks held |
@@ -33,7 +33,7 @@ that fails. We tried no fix: to keep that spare, the agent would have to know th
 
 Five moves in three runs aborted with "the move's path has stopped carrying its pages", four of them with over 18 minutes left. No path between the hosts was cut. The sources'
 one CPU was overloaded, and we suspect that `deadlineWatch` takes a sender that gets no CPU for a dead path. The VMs ran on, and the drains tried again, which cost the two
-drains that ran out of time some minutes. [Its entry](bug-791-a-starved-source.md) has the fix.
+drains that ran out of time some minutes. [Its entry](bugs/bug-791-a-starved-source.md) has the fix.
 
 ## The UEFI domain that killed its host
 

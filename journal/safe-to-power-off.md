@@ -41,12 +41,12 @@ Probing only during checks was considered. It would add 10 s to every drain besi
 
 ## Limits
 
-[Pushed routes](bug-275-a-link-returns-without-its-agent.md) later ended the first, and the firewall of the second.
+[Pushed routes](bugs/bug-275-a-link-returns-without-its-agent.md) later ended the first, and the firewall of the second.
 
 - A host whose agent is dead, and whose link is down for over 10 s, is passed over. If only its link comes back, it forwards by old routes until its agent does too.
 - A host that hears nobody, and sends nothing to a moved VM for those 2 s, looks dead. If it sends later, or its cut heals while its agent is dead, those packets are lost
   until it catches up. So it is if one host's own firewall drops TCP port 7408.
-- A silent host inside the place still needs `ferry host down`, since cutting its power could end a VM that nobody can see. [Bug 277](bug-277-a-dead-host-in-the-rack.md) later excepted hosts that are known to be empty.
+- A silent host inside the place still needs `ferry host down`, since cutting its power could end a VM that nobody can see. [Bug 277](bugs/bug-277-a-dead-host-in-the-rack.md) later excepted hosts that are known to be empty.
 
 ## Options that were only considered
 

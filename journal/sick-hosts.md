@@ -75,7 +75,7 @@ The lab runs in this table were on four cores of a shared machine, whose load wa
 | A healthy drain of 14 VMs over 300 Mbit, alternately | 12.5, 12.8 and 12.1 s | 13.0, 12.8 and 12.3 s. Its probes account for about 0.04 s of the link. |
 
 Three runs of sick-fleet at bfb7e05c had a quiet machine with 32 cores. They drained at 1.08, 1.08 and 1.39 times the wire bound, and `power_off` was done in 2.3, 2.3 and 22.8 s.
-None put a VM on a sick host or lost a request. In the third, the whole machine stalled for 4 s. The first two each failed on one silence of an idle VM, of 51 and 54 ms ([bug 226](bug-226-idle-stand-in-waits-for-one-cpu.md)).
+None put a VM on a sick host or lost a request. In the third, the whole machine stalled for 4 s. The first two each failed on one silence of an idle VM, of 51 and 54 ms ([bug 226](bugs/bug-226-idle-stand-in-waits-for-one-cpu.md)).
 
 These are from [the model of a rack](noise-rules.md), as means of five seeds: seconds, and in brackets the copies thrown away. Its other ten cases changed by 2 s at most. Its probes take no time.
 
@@ -101,7 +101,7 @@ With eight slow destinations, one version took 579 s. A VM that fitted on no sou
 
 ## Against 85a756e2
 
-sick-fleet alternated on a 32-vCPU EPYC machine that ran nothing else, after [the change to idle stand-ins](bug-226-idle-stand-in-waits-for-one-cpu.md). The older lab declares dead hosts down before its `power_off`.
+sick-fleet alternated on a 32-vCPU EPYC machine that ran nothing else, after [the change to idle stand-ins](bugs/bug-226-idle-stand-in-waits-for-one-cpu.md). The older lab declares dead hosts down before its `power_off`.
 
 | | 85a756e2 | 670fe59c |
 | --- | --- | --- |

@@ -72,12 +72,12 @@ A second round took out the exceptions that the rules had made for known defects
 
 ## Local disks
 
-A disk is a label and a version, which rises whenever its VM begins to run. The labels change by the real rules, and the real controller carries them. The first runs found [bug 960](bug-960-a-start-parts-a-vm-from-its-disk.md).
+A disk is a label and a version, which rises whenever its VM begins to run. The labels change by the real rules, and the real controller carries them. The first runs found [bug 960](bugs/bug-960-a-start-parts-a-vm-from-its-disk.md).
 One run in a hundred had a rack's drain take a stopped VM from a host that was already safe. We allowed that: both copies are the same, and the VM depended on that host anyway.
 
 ## A long search after the fixes to 8d6a4501
 
-363 of 16,492 runs failed, although the gate's own seeds passed. Most had one cause: a refused order took a checkpoint if any schedule was waiting. The search also found [bug 982](bug-982-a-stored-job-is-dropped.md) and [bug 984](bug-984-a-cancelled-order-to-an-old-agent.md).
+363 of 16,492 runs failed, although the gate's own seeds passed. Most had one cause: a refused order took a checkpoint if any schedule was waiting. The search also found [bug 982](bugs/bug-982-a-stored-job-is-dropped.md) and [bug 984](bugs/bug-984-a-cancelled-order-to-an-old-agent.md).
 Two rules were wrong: one did not know that a store which has lost nothing now resumes its schedules, and one blamed the controller for a boot that an operator had ordered on a liar's word.
 
 ## Wrong guesses

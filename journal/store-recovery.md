@@ -4,7 +4,7 @@
 up from the others. If a majority restarts, the best disk founds a new *incarnation* of the store, and the hosts report their
 VMs again.
 
-Since [bug 1](bug-01-one-lost-disk.md), that takes every member, and not only a majority. [Bug 55](bug-55-one-bad-disk.md) changed what
+Since [bug 1](bugs/bug-01-one-lost-disk.md), that takes every member, and not only a majority. [Bug 55](bugs/bug-55-one-bad-disk.md) changed what
 a damaged disk does. The rest of this entry is the first design.
 
 ## What a restore must forget

@@ -26,7 +26,7 @@ Each member serves five calls in front of the etcd in its process, and etcd's cl
 restrict a host to its own VMs, refuse to answer without a majority, and return the current record with a failed swap. The
 client asks the leader, and one more member every 4 ms until one answers. A duplicate is harmless, since the second request
 finds its own value already there. It could be harmful later, if a record came back to its old value: so hosts and documents
-compare revisions too, and a VM cannot be created at or below its tombstone. [Bug 13](bug-13-late-duplicate.md) found two gaps in that.
+compare revisions too, and a VM cannot be created at or below its tombstone. [Bug 13](bugs/bug-13-late-duplicate.md) found two gaps in that.
 
 ## What was tried
 

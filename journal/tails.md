@@ -19,10 +19,10 @@ Three were cut off, `many-small` took 4.9 times its bound, and `fast-links` 1.70
 
 | Cause | How we knew | Change |
 | --- | --- | --- |
-| [A reflector's garbage](bug-441-a-reflectors-garbage.md) | Seven of the ten slowest routes met a collection. | Its questions to the kernel allocate nothing. Collections fell from 45 or 47 in a drain to 7 or 8, and their time from 34 or 39 s to 4 or 5. |
+| [A reflector's garbage](bugs/bug-441-a-reflectors-garbage.md) | Seven of the ten slowest routes met a collection. | Its questions to the kernel allocate nothing. Collections fell from 45 or 47 in a drain to 7 or 8, and their time from 34 or 39 s to 4 or 5. |
 | Each of a sweep's workers had its own peers | A usual route reached nine tenths of the endpoints in 47 to 50 ms, and the last one 26 to 28 ms later. | The workers share one list. The last tenth now takes 8 ms. |
 | The thread that raises an agent's priority could itself wait for a core | The call took 7 to 12 ms at p99 in `many-small`. | That thread becomes real-time first, and ordinary last. With the next change, the call takes 1.3 ms at p99. |
-| [The kernel grew the agent's table of files](bug-442-a-growing-table-of-files.md) | One pause spent 20 ms in loading no devices, while a change of priority stood still for 25 ms. Both open a file. | The table is grown at start. No listed pause has waited at that step since. |
+| [The kernel grew the agent's table of files](bugs/bug-442-a-growing-table-of-files.md) | One pause spent 20 ms in loading no devices, while a change of priority stood still for 25 ms. Both open a file. | The table is grown at start. No listed pause has waited at that step since. |
 | Four threads read a VM of 64 MiB in its pause | The last pages and the check took 4.2 ms at p90 in `many-small`. | A thread for each 4 MiB. They take 2.4 ms. |
 | The link idled between two large VMs | The next first pass began 50 to 200 ms after the last had ended. | The next move's lead grows with the VM's size. The gap is now 0 to 160 ms. |
 

@@ -71,8 +71,8 @@ Two things were considered and not built. **Sharing fleets between tests** would
 
 Both were seen on 1026bc8a, with cores to spare. Neither test was changed.
 
-- **The audit's story `rounds-restarts` broke P57 seven times.** Each VM was paused 1.4 to 3 s before the start of its job's window. That was [bug 229](bug-229-a-late-request-puts-the-clock-back.md).
-- **`TestBetweenVersionsARackDrains` lost 1 request of 10,696.** It had passed twice. A control run on one version had also lost one request, in a domain's move. That was [bug 260](bug-260-a-domain-swallows-two-frames.md).
+- **The audit's story `rounds-restarts` broke P57 seven times.** Each VM was paused 1.4 to 3 s before the start of its job's window. That was [bug 229](bugs/bug-229-a-late-request-puts-the-clock-back.md).
+- **`TestBetweenVersionsARackDrains` lost 1 request of 10,696.** It had passed twice. A control run on one version had also lost one request, in a domain's move. That was [bug 260](bugs/bug-260-a-domain-swallows-two-frames.md).
 
 ## The gate of 0.2
 
@@ -84,6 +84,6 @@ New features had brought the gate back to 27 to 33 minutes. A timeline of the la
 | Core labs and the race detector | 8.6 | 5.5 | Two more packages of over two minutes run under the detector in `make test-long`. |
 | Other labs | 18.2 | 13.3 | The tables share the machine. Ten labs of over 180 core-seconds went to `make test-long`. |
 
-**That is 22.6 minutes, and misses the mark of 20.** Each column is one run, and the first includes two minutes of a stall. One of the ten labs was long because of [a bug](bug-397-a-refusing-host-is-preferred.md).
+**That is 22.6 minutes, and misses the mark of 20.** Each column is one run, and the first includes two minutes of a stall. One of the ten labs was long because of [a bug](bugs/bug-397-a-refusing-host-is-preferred.md).
 
 On two cores `make test` took 36 minutes. Its one failure was a planted bug that no longer compiled, which is fixed.

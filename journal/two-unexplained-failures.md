@@ -7,7 +7,7 @@
 In the second failure, the destination had read 28 MiB back from its QEMU without an error, and yet staged the next copy without a spare, 0.3 s later.
 So the spare is lost between `Salvage` and `room.reserve`. Its first check against the ledger comes too late to be the cause.
 
-This has since been explained and fixed, as [bug 401](bug-401-a-spare-lost-in-clearing-up.md).
+This has since been explained and fixed, as [bug 401](bugs/bug-401-a-spare-lost-in-clearing-up.md).
 
 ## The audit's `rollout-losses`
 

@@ -96,7 +96,7 @@ Tracking writes to the copy would need no such budget. It sees only writes throu
 A trace of system calls in one pause of the tiny guest, with the tracing's own cost, gave these ms: 2.9 to save the devices, 3.3 to carry them, 2.8 to load them, 1.7 to let go, 1.7 to commit and 2.2 to resume.
 The buffers that carry them are now touched before the pause, and their files are freed beside it. We expect about 1 ms from that, and did not measure it.
 
-[The benchmark had given Ferry the wrong guest](bug-350-the-wrong-guest.md). With the right one it has run only on five crowded vCPUs, at a load of 80 to 150, on QEMU 10.
+[The benchmark had given Ferry the wrong guest](bugs/bug-350-the-wrong-guest.md). With the right one it has run only on five crowded vCPUs, at a load of 80 to 150, on QEMU 10.
 
 | Silence, ms | |
 | --- | --- |

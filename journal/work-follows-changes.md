@@ -3,7 +3,7 @@
 **Decision.** A turn of the jobs' loop reviews only the VMs that a change has touched, and shares out only the links of their racks. Plans are made on
 snapshots outside the lock, and each source has one stream for all of its moves.
 
-**The problem.** Every turn rebuilt every host and task under one lock, so [ten racks stalled the controller](bug-179-ten-racks-stall.md).
+**The problem.** Every turn rebuilt every host and task under one lock, so [ten racks stalled the controller](bugs/bug-179-ten-racks-stall.md).
 The aims were ten racks among 4,000 hosts within 1.25 times their wire bound, plans in 1 s for one rack and 5 s for ten, 200 handovers a second, and moves again within 5 s of a leader's death.
 [What is shown so far](#results) falls short of that.
 
@@ -70,4 +70,4 @@ copies for about 0.28 s, so a delay of 0.25 s in grants and reports would explai
   repeat those of all its racks. Each rack is now surveyed by itself, near the end.
 - **That the controller would shrink.** The packages `jobs` and `plan` grew by about 1,600 lines, from 13,400. Working everything out afresh needs no bookkeeping.
 
-The simulation kept all its rules. Its fresh seeds found bugs [240](bug-240-a-new-leader-gives-a-move-away.md) and [241](bug-241-a-task-forgets-its-group.md), and a leader that placed an evicted copy over and over.
+The simulation kept all its rules. Its fresh seeds found bugs [240](bugs/bug-240-a-new-leader-gives-a-move-away.md) and [241](bugs/bug-241-a-task-forgets-its-group.md), and a leader that placed an evicted copy over and over.

@@ -132,15 +132,17 @@ func TestAChangeOfTheStoresMembersEndsWithARestartOfTheOtherDaemons(t *testing.T
 }
 
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
-	journal := os.DirFS("../../journal")
-	entries, err := fs.Glob(journal, "*.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listed := relativeLinks(readFile(t, journal, "README.md"))
-	for _, entry := range entries {
-		if entry != "README.md" && !slices.Contains(listed, entry) {
-			t.Errorf("journal/%s is not in the index; add a row for it to journal/README.md", entry)
+	for _, folder := range []string{"journal", "journal/bugs"} {
+		journal := os.DirFS("../../" + folder)
+		entries, err := fs.Glob(journal, "*.md")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listed := relativeLinks(readFile(t, journal, "README.md"))
+		for _, entry := range entries {
+			if entry != "README.md" && !slices.Contains(listed, entry) {
+				t.Errorf("%[1]s/%[2]s is not in the index; add a row for it to %[1]s/README.md", folder, entry)
+			}
 		}
 	}
 }

@@ -28,7 +28,7 @@ func TestTheKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 			t.Errorf("%s lists bug %s twice", knownIssues, bug)
 		}
 		listed[bug] = true
-		entries, _ := fs.Glob(repo, fmt.Sprintf("journal/bug-%02s-*.md", bug))
+		entries, _ := fs.Glob(repo, fmt.Sprintf("journal/bugs/bug-%02s-*.md", bug))
 		if !slices.Equal(entries, []string{link}) {
 			t.Errorf("bug %s links to %s, which must be its only journal entry of %q", bug, link, entries)
 		}

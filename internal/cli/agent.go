@@ -46,7 +46,7 @@ func agentCommand() *cobra.Command {
 	flags.StringVar((*string)(&config.Libvirt), "libvirt", string(libvirt.DefaultDaemon), "the `socket` of the libvirt daemon whose domains may be adopted; empty to leave libvirt alone")
 	// --domains-may-use lets more kinds of domain arrive. It is empty because a source that has been broken into could
 	// use whatever it lists. List a part when a dry run refuses a domain for it, and you trust every host with it. The
-	// gain was not measured. See journal/bug-22-definitions-from-sources.md.
+	// gain was not measured. See journal/bugs/bug-22-definitions-from-sources.md.
 	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "more `parts` that a domain from another host may have: directories, storage such as rbd://host:port/pool, secret:UUID, or elements of its XML such as devices/filesystem")
 	// --move-hook lets domains move under another manager. It is unset because only the site can write one. Set it if
 	// a destination must be readied for a domain, or anything else records domains' hosts. It gains no speed. See
@@ -56,7 +56,7 @@ func agentCommand() *cobra.Command {
 	flags.StringVar((*string)(&config.PinnedCPUs), "pinned-cpus", "", "the `CPUs` that the pinned vCPUs of arriving domains may get, such as 4-31 (default: the kernel's isolated CPUs, or else all)")
 	// --move-emulated-domains lets a machine without KVM move domains. It is off because QEMU's copy of one such guest
 	// left 23 to 53 pages wrong. Turn it on only in a lab. The gain was not measured. See
-	// journal/bug-20-emulated-domains.md.
+	// journal/bugs/bug-20-emulated-domains.md.
 	flags.BoolVar(&config.MoveEmulated, "move-emulated-domains", false, "for labs: move libvirt's domains that run without KVM, although QEMU may corrupt their memory")
 	// --witness and --observer give the judge its evidence, and --hold lands a fault at an exact phase. They are off
 	// because a real host has no judge, and a held move can keep its VM paused. Only the lab should turn them on. The

@@ -45,7 +45,7 @@ stopped: its VMs still run, and its kernel still forwards packets by its old rou
 	}
 	// --fenced ends the wait for a silent host, which after a wipe or a restore stops all creation of VMs. It is off
 	// because Ferry cannot verify it, and a false claim runs a VM twice. Turn it on only once you have seen that host
-	// powered off. The gain was not measured. See journal/bug-04-forgotten-vms.md.
+	// powered off. The gain was not measured. See journal/bugs/bug-04-forgotten-vms.md.
 	cmd.Flags().BoolVar(&marks.Fenced, "fenced", false, "you have confirmed that the hosts are powered off, so no VM that the store has forgotten runs there")
 	return markCommand(marks, "declared down", cmd)
 }
@@ -66,7 +66,7 @@ address, and pass --fenced.`,
 	cmd.Flags().StringVar(&request.Addr, "addr", "", "the host's new IPv4 `address`")
 	// --fenced changes the address although the agent there lacks the host's running VMs. It is off because Ferry cannot
 	// verify it, and a false claim runs a VM twice. Turn it on only once you have seen that host powered off. The gain
-	// was not measured. See journal/bug-06-second-machine.md.
+	// was not measured. See journal/bugs/bug-06-second-machine.md.
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that no machine runs at the old address")
 	cmd.MarkFlagRequired("addr")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {

@@ -78,7 +78,7 @@ still has power, two copies of the VM will run.`,
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
 	// --new-disk boots from an image that is not the one which the VM last wrote. It is off because a wrong or older
 	// file would then lose writes unnoticed. Turn it on after you have replaced or rolled back the image. The gain was
-	// not measured. See journal/bug-08-failed-new-disk.md.
+	// not measured. See journal/bugs/bug-08-failed-new-disk.md.
 	cmd.Flags().BoolVar(&request.NewDisk, "new-disk", false, "you have replaced the VM's disk on purpose, and accept the loss of what is only on the old one")
 	// --lose-state boots a domain elsewhere without its TPM's state or its snapshots' records. It is off because a guest
 	// may then be unable to unlock its disks. Turn it on if the domain's host is gone for good. See journal/evacuation.md.

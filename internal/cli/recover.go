@@ -57,12 +57,12 @@ such a host in --lose-writes too. Without a VM, that frees all the VMs that wait
 	}
 	// --boot and --resume each get a VM that is in doubt running again. Both are off because each loses something, and
 	// the operator must choose. Use --boot if the disk may have been written since the pause, and --resume to keep the
-	// memory if it has not. The gain was not measured. See journal/bug-07-resume-on-a-used-disk.md.
+	// memory if it has not. The gain was not measured. See journal/bugs/bug-07-resume-on-a-used-disk.md.
 	cmd.Flags().BoolVar(&request.Boot, "boot", false, "discard the VM's memory, and boot it again")
 	cmd.Flags().BoolVar(&request.Resume, "resume", false, "resume the paused memory, if the VM's disk has not been written since the pause")
 	// --fenced recovers a VM without waiting for its destination to reboot. It is off because Ferry cannot verify it,
 	// and a false claim runs a VM twice. Turn it on only once you have seen that host powered off. The gain was not
-	// measured. See journal/bug-75-recover-after-a-restart.md.
+	// measured. See journal/bugs/bug-75-recover-after-a-restart.md.
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "state that you have confirmed that the destination is powered off")
 	// --lose-writes frees a VM whose local disks wait for a dead host. It is off because that host may hold
 	// flushed writes. Turn it on only if the host will not come back. See journal/local-disks.md.

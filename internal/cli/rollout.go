@@ -66,10 +66,10 @@ been replaced. Exit code 1 means that something old is left, which the command n
 	// --reboots is off because work by hand may need no reboot. Turn it on if it does. See journal/rollout.md.
 	flags.BoolVar(&order.Reboots, "reboots", false, "take no host for done until it has rebooted; that is the default with --run")
 	// --no-reboot lets a rack reopen a few seconds after its command. It is off because a reboot that came later would
-	// kill the VMs that had arrived. Turn it on for an upgrade of QEMU. See journal/bug-650-a-late-reboot.md.
+	// kill the VMs that had arrived. Turn it on for an upgrade of QEMU. See journal/bugs/bug-650-a-late-reboot.md.
 	flags.BoolVar(&order.NoReboot, "no-reboot", false, "the command reboots no host, so reopen each rack without waiting for that")
 	// --hard-reset saves each rack --return-within. It is off because a crash then passes for a reset that is still to
-	// come. Turn it on if the command cuts the power before it returns. See journal/bug-689-a-crash-passes-for-a-reboot.md.
+	// come. Turn it on if the command cuts the power before it returns. See journal/bugs/bug-689-a-crash-passes-for-a-reboot.md.
 	flags.BoolVar(&order.HardReset, "hard-reset", false, "the command resets hosts with no shutdown, so do not take that for a crash")
 	// For why --dry-run and --detach are off, and when to use them, see the same flags in order.go.
 	flags.BoolVar(&order.DryRun, "dry-run", false, "print the waves, the time and every blocker, and change nothing")

@@ -51,7 +51,7 @@ lost VM is booted again. Exit code 0 means that every VM is running.`,
 	count := cmd.Flags().Uint16("count", 0, "create a group of this many VMs, named NAME-0, NAME-1, …")
 	// --without-broadcast lets a tenant have more than 4,096 VMs. It is off because such a tenant loses broadcast,
 	// multicast and virtual IPs: copying one frame to 1,000 VMs already takes a host 3.7 to 3.9 ms. Turn it on for a
-	// large tenant that needs none of them. See journal/flooding.md and journal/bug-64-limits-that-break.md.
+	// large tenant that needs none of them. See journal/flooding.md and journal/bugs/bug-64-limits-that-break.md.
 	withoutBroadcast := cmd.Flags().Bool("without-broadcast", false, "let the tenant grow past 4,096 VMs, which ends its broadcast and multicast")
 	var at string
 	placeFlag(cmd, &at, "at", "the `host` or rack to run on (default: any host with room)")
@@ -218,7 +218,7 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 	})
 	// --spread and --spread-racks keep one host's or one rack's failure from taking two VMs of a group. They are off
 	// because they leave a drain fewer destinations, and the group's VMs must pause in turn. Turn them on for the
-	// replicas of one service. The gain was not measured. See journal/bug-46-moves-break-spread.md.
+	// replicas of one service. The gain was not measured. See journal/bugs/bug-46-moves-break-spread.md.
 	flags.BoolFunc("spread", "never move the VM to a host that has another VM of its group; --spread=false turns this off", func(text string) error {
 		spread, err := strconv.ParseBool(text)
 		p.Spread = &spread
@@ -255,7 +255,7 @@ answer, needs --fenced. Its record is all that keeps another VM from that device
 	request := new(ferryv1.DeleteVMsRequest)
 	// --fenced lets the command go on without an answer from the VM's host. It is off because Ferry cannot verify it,
 	// and a false claim runs a VM twice. Turn it on only once you have seen that host powered off. The gain was not
-	// measured. See journal/bug-04-forgotten-vms.md.
+	// measured. See journal/bugs/bug-04-forgotten-vms.md.
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		names, err := c.deleteVMs(ctx, args, request)

@@ -7,7 +7,7 @@ import (
 
 // A leader asks for a longer lease when its renewals are slow. A control plane that is short of CPU
 // therefore keeps its leader, at the cost of taking longer to replace a dead leader. See
-// journal/bug-173-a-slow-control-plane.md.
+// journal/bugs/bug-173-a-slow-control-plane.md.
 const (
 	// lease is the shortest lease, which a healthy control plane uses.
 	lease = 1500 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 
 // A strangerWatch notices if another program writes to an incoming copy between two rounds. It is
 // needed because the copy is verified only once, and may then wait for hours. See
-// journal/bug-410-a-waiting-copy-is-written.md.
+// journal/bugs/bug-410-a-waiting-copy-is-written.md.
 type strangerWatch struct {
 	mu       sync.Mutex
 	modified map[string]time.Time // by path, as the last round ended; empty during a round

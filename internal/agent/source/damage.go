@@ -22,7 +22,7 @@ import (
 // later copy of the VM until the VM stops. So the source keeps a note on its disk, and follows the
 // VM through the ledger until the VM's host has marked it as damaged. The leader does the same for
 // the checks in its jobs' history, in case the source is gone for good. See
-// journal/bug-218-a-damaged-vm-moves-on.md.
+// journal/bugs/bug-218-a-damaged-vm-moves-on.md.
 
 // A damageNote is a failed check of which the VM's host has yet to hear.
 type damageNote struct {

@@ -10,7 +10,7 @@ import (
 //
 // On a host without libvirt only Ferry starts VMs, and it writes each to the ledger first. So a host
 // that has reported no VM has none until the ledger gives it one, or opens a move to it. Each leader
-// leaves the names of those hosts for the next. journal/bug-277-a-dead-host-in-the-rack.md has the argument.
+// leaves the names of those hosts for the next. journal/bugs/bug-277-a-dead-host-in-the-rack.md has the argument.
 
 // noteIfEmpty takes in a host's new report.
 func (inv *Inventory) noteIfEmpty(h *host, status *agentv1.StatusResponse) {

@@ -27,7 +27,7 @@ type Options struct {
 	// Timely narrows SafetyOnly. A late route, a long silence or a missed deadline fails the run after
 	// all, unless the processes concerned were kept waiting by the machine.
 	// It is off because the lab must then read two files for each thread, 20 times a second. Turn it on in a test whose
-	// subject is lateness. The gain was not measured. See journal/bug-66-checks-that-cannot-fail.md.
+	// subject is lateness. The gain was not measured. See journal/bugs/bug-66-checks-that-cannot-fail.md.
 	Timely bool
 }
 

@@ -22,7 +22,7 @@ const (
 //
 // A migration may complete only if it has stopped the guest itself. After a failure, QEMU undoes
 // its own stop, and leaves any other stop alone. Ferry and libvirt therefore need to resume a guest
-// only if its migration has completed. See journal/bug-270-a-suspend-just-before-the-pause.md.
+// only if its migration has completed. See journal/bugs/bug-270-a-suspend-just-before-the-pause.md.
 type StopWitness struct {
 	tail          []byte // the end of what it has seen
 	stoppedBefore bool

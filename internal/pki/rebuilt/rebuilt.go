@@ -8,7 +8,7 @@
 //
 // The certificates that `ferry init` made are exempt, because a new installation has no others. The
 // exemption ends if the store is known to have been wiped or restored, or if the daemon first started
-// long after they were made. See journal/bug-155-revocations-and-rebuilt-machines.md.
+// long after they were made. See journal/bugs/bug-155-revocations-and-rebuilt-machines.md.
 package rebuilt
 
 import (

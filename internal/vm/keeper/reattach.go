@@ -27,7 +27,7 @@ import (
 //
 // Any agent can therefore start another keeper (successor.go), which reattaches, and so can the
 // host's supervisor (supervisor.go). A staged copy has no state and an empty store, and dies with
-// its keeper: its source still has the VM. See journal/bug-14-keeper-kills-vm.md.
+// its keeper: its source still has the VM. See journal/bugs/bug-14-keeper-kills-vm.md.
 
 // A state is read by a keeper that may be newer, so fields may be added but never changed.
 type state struct {

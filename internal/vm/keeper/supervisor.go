@@ -23,7 +23,7 @@ import (
 // The supervisor is one process on each host. It starts a new keeper for any copy whose keeper has
 // died, so that no guest waits for an agent that is dead or frozen. It holds nothing that a guest
 // needs, and decides nothing: the new keeper follows the state file, whose lock admits only one
-// keeper. See journal/bug-219-a-guest-without-keeper-or-agent.md.
+// keeper. See journal/bugs/bug-219-a-guest-without-keeper-or-agent.md.
 
 const (
 	supervisorName = "ferry-supervisor"

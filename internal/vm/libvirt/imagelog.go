@@ -25,7 +25,7 @@ import (
 )
 
 // This file proves that a dead host's saved definition of a domain still names the images that the
-// guest wrote last. See journal/bug-321-an-unseen-snapshot.md.
+// guest wrote last. See journal/bugs/bug-321-an-unseen-snapshot.md.
 //
 // A snapshot or a block copy can switch images while no process of Ferry's runs. So QEMU itself
 // logs each step towards a switch, on shared storage, before it takes the step. Ferry has QEMU log
@@ -104,7 +104,7 @@ func (u User) lastMark(path string) (mark string, err error) {
 	if err := cmp.Or(errStat, err); err != nil {
 		return "", err
 	}
-	// QEMU ignores a failed write. See journal/bug-694-a-log-that-cannot-be-written.md.
+	// QEMU ignores a failed write. See journal/bugs/bug-694-a-log-that-cannot-be-written.md.
 	if !closingEntry.Match(tail) && time.Duration(stat.Ctim.Nano()-stat.Mtim.Nano()) > timesDiffer {
 		return "", fmt.Errorf("the owner, mode or attributes of %s have changed since its last entry, so QEMU may have been unable to write it", path)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // This file withdraws an ImageLog that has missed an entry, because its storage failed QEMU's
-// write. See journal/bug-694-a-log-that-cannot-be-written.md.
+// write. See journal/bugs/bug-694-a-log-that-cannot-be-written.md.
 
 // markedImages are the images that a running domain had when its log's mark was last read.
 type markedImages struct {

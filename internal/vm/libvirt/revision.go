@@ -20,7 +20,7 @@ import (
 
 // This file shows whether a dead host's domain was edited after its definition was last saved. The
 // ledger may be out of the host's reach, so its agent describes the domain's files beside the
-// ImageLog, on shared storage. See journal/bug-641-an-unsaved-edit.md.
+// ImageLog, on shared storage. See journal/bugs/bug-641-an-unsaved-edit.md.
 
 // A Revision changes with each edit of a domain's definition, autostart flags or UEFI variables. It reveals none of them.
 type Revision struct {

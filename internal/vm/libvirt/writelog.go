@@ -21,10 +21,10 @@ import (
 // This file learns from QEMU's dirty bitmaps which blocks of its local files a running domain writes.
 //
 // A transaction does not hold I/O threads back, so a bitmap that records is never read or cleared. Each
-// file has two, which take turns. See journal/bug-501-a-cleared-bitmap.md.
+// file has two, which take turns. See journal/bugs/bug-501-a-cleared-bitmap.md.
 //
 // QEMU aborts if a failed write or a discard lies past the end of a bitmap. So bitmaps are only on nodes whose
-// size bounds their requests, and never below qcow2. See journal/bug-502-a-bitmap-that-aborts-qemu.md.
+// size bounds their requests, and never below qcow2. See journal/bugs/bug-502-a-bitmap-that-aborts-qemu.md.
 //
 // Only NBD can read a bitmap. Each reading moves the bits to an empty node, so that it exports no disk.
 

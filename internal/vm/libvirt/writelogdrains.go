@@ -6,7 +6,7 @@ import (
 	"libvirt.org/go/libvirtxml"
 )
 
-// A transaction first drains every disk of its QEMU, in the main loop. See journal/bug-547-a-stall-before-the-pause.md.
+// A transaction first drains every disk of its QEMU, in the main loop. See journal/bugs/bug-547-a-stall-before-the-pause.md.
 
 // suffersFromDrains reports whether the domain has a disk with limits, which a drain lifts, or one on the
 // network, whose stall no Probe can find.

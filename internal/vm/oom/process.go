@@ -18,7 +18,7 @@ import (
 // the last one still has its address space, for up to two seconds (mm/oom_kill.c), and in that time
 // the guard frees the file. It can get no memory meanwhile, so it must need none (watch.go).
 //
-// See journal/bug-690-a-staged-copy-gets-a-vm-killed.md.
+// See journal/bugs/bug-690-a-staged-copy-gets-a-vm-killed.md.
 
 const guardName, baitName = "ferry-memory-guard", "ferry-oom-bait"
 

@@ -11,7 +11,7 @@ import (
 // whenever it is entered, so these functions never enter it: they check no stack, and their system
 // calls are raw. The runtime therefore cannot stop their thread, and a guard collects no garbage.
 //
-// See journal/bug-990-a-guard-that-needs-memory.md.
+// See journal/bugs/bug-990-a-guard-that-needs-memory.md.
 
 // watch writes the bait's score to scoreFd, waits for the bait to be killed, and frees the memory unless that is kept.
 //

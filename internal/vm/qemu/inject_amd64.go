@@ -39,7 +39,7 @@ func traceFromExec(p *hypervisor.Process, shell launcher) (tracee, error) {
 
 // blockSIGCONT keeps QEMU's handler of that signal from running. The handler overwrites errno, and
 // a throttle sends a thousand a second. The signal still ends a stall.
-// See journal/bug-188-sigcont-overwrites-errno.md.
+// See journal/bugs/bug-188-sigcont-overwrites-errno.md.
 func blockSIGCONT(pid int) error {
 	mask := uint64(1) << (unix.SIGCONT - 1)
 	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SETSIGMASK, uintptr(pid), unsafe.Sizeof(mask), uintptr(unsafe.Pointer(&mask)), 0, 0); errno != 0 {

@@ -10,7 +10,7 @@ import (
 // QEMU must be traced from its first instruction. If Go's own child asked to be traced, any signal
 // before its exec would stop it, while the keeper waited in vfork for that exec, for ever. So the
 // child is a shell, which waits until the keeper traces it, and only then becomes QEMU.
-// See journal/bug-162-a-copy-that-never-starts.md.
+// See journal/bugs/bug-162-a-copy-that-never-starts.md.
 
 // A launcher is the keeper's end of a socket to that shell.
 type launcher struct{ *os.File }

@@ -9,7 +9,7 @@ import (
 
 // A focus is the tables that QEMU may have written since it was last made to flush them. Reading only
 // those takes a time that depends on the guest's writes, and not on the image's size.
-// See journal/bug-711-a-large-qcow2-image.md.
+// See journal/bugs/bug-711-a-large-qcow2-image.md.
 //
 // It only grows between two flushes, because QEMU writes a table from its cache whenever it likes.
 type focus struct {

@@ -12,7 +12,7 @@ import (
 //
 // So when a reply has been the last for a while, and other requests are open, the server sends a part
 // of a reply that says nothing. Each such part has the mutex passed on, to the next request in line.
-// See journal/bug-79-an-answer-that-waits.md.
+// See journal/bugs/bug-79-an-answer-that-waits.md.
 
 // A nudger knows when that is due.
 type nudger struct {

@@ -1,20 +1,0 @@
-# Bug 128: a move wakes a sleeping domain, and freezes it until the job's deadline
-
-**State:** fixed, unless the guest falls asleep just before the pause.
-
-**How it showed.** An independent review found it. A guest had suspended itself to memory (S3), and its move was accepted. The guest then ran on neither host until the job's deadline, whatever its `max_silence`.
-
-**The cause.** Ferry took a sleeping guest for one that runs. QEMU wakes such a guest in order to pause it. libvirt never reported that pause, so the keeper's watchdog never started.
-
-**The fix.** The dry run and each attempt refuse a guest that is asleep, and name `virsh dompmwakeup`. The keeper aborts an attempt when QEMU says that the guest has fallen asleep. It listens before it checks, so it misses neither case.
-
-**The cost.** A sleeping domain must be woken before it can move or its host can be drained. `ferry vm list` still lists it as `running`. A keeper from before this fix does not notice a guest that falls asleep after the dry run.
-A guest that falls asleep just as QEMU comes to its pause may still be woken. If libvirt then waits for that pause, the keeper ends the wait after ten seconds, as after any abort.
-
-[The relay](relay.md) has narrowed that: QEMU gets leave to pause only once it says that its guest runs. After the leave, QEMU chooses the moment, and wakes the guest as part of its pause. No command puts a guest back to sleep.
-Stopping the guest before the leave would close the gap, but [QEMU 7.2 would then make its hot passes in the pause](bug-148-a-guest-that-ends-in-mid-copy.md).
-
-**Tests.** `TestAGuestThatIsAsleepIsLeftAsleep`. `TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep` is marked.
-
-**Review.** An independent review repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.
-None fell asleep just at the pause. The test fails without the check for a sleeping guest, and passed 20 times under load.

@@ -1,21 +1,0 @@
-# Bug 923 (K67): a drain makes a shallow buffer drop tenants' packets
-
-**Open.** [The entry on plain switches](plain-switches.md) foresaw it, and an independent review noted that nobody had tried it.
-
-**How it showed.** Four VMs of 192 MiB drained from links of 10 Gb/s through an uplink of 1 Gb/s with one queue, which we replaced by a `bfifo`. Their clients sent 2,000 requests of 1,400 bytes a second.
-
-| The queue holds | Requests lost, of about 50,000 | The drain, s |
-| --- | --- | --- |
-| The lab's 30,000 packets | 0 and 0 | 8.0 and 7.5 |
-| 4 ms | 0 | 7.7 |
-| 1 ms | 67, some of them outside any move | 7.9 |
-| 1 ms, with the try below | 0 and 1 | 9.2 and 9.6 |
-
-**Cause.** A channel's window closes by delay, and aims at a queue of 1 ms. A smaller buffer is full before that, and TCP then keeps it full.
-
-**What we tried.** After its first retransmission, a channel set `SO_MAX_PACING_RATE` to 0.7 of its share, in `adjustWindow`. That nearly ended the loss, and cost a fifth more time.
-We did not keep it. By reading, any retransmission sets it off, also on a switch with priorities, where no tenant suffers. It also slows hot passes below the rate by which their moves were admitted.
-
-**Left to try.** Pace only first passes, only while losses go on, and have admission count on that rate.
-
-**Test.** `TestWindowsFitIntoAShallowBuffer` is marked. It checks the rule, and sends no packet.
