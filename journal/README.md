@@ -103,6 +103,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 
 | Entry | Decision |
 | --- | --- |
+| [Fencing](fencing.md) | A standard fence agent checks `--fenced`, and the operator's word stands only where it cannot read the status. |
 | [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [Safe to power off](safe-to-power-off.md) | Confirmations are remembered, and a silent host is passed over if no probe finds its kernel (bug 174). |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |

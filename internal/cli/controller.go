@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller"
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -43,6 +44,10 @@ func controllerCommand() *cobra.Command {
 	// not measured. See journal/events.md.
 	webhookURLs := cmd.Flags().StringArray("webhook", nil, "a `URL` to which every event is posted; may be repeated")
 	secretFile := cmd.Flags().String("webhook-secret", "", "a `file` with the secret that signs what is posted to the webhooks")
+	// --fence makes every --fenced a checked fact, and lets Ferry cut a host's power. It is off because only the operator
+	// knows the hosts' power switches. Turn it on wherever hosts have BMCs or switched outlets. See journal/fencing.md.
+	fenceProgram := cmd.Flags().String("fence", "", "a standard fence agent `program`, such as fence_ipmilan, which cuts hosts' power and checks each --fenced")
+	fenceOptions := cmd.Flags().String("fence-options", "", "a YAML `file` that tells the fence agent how to reach each host's power switch")
 
 	return asDaemon(cmd, pki.Controller, func(ctx context.Context, node *daemon.Node) error {
 		if len(reflectors) == 0 {
@@ -60,6 +65,10 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
+		fenceAgent, err := loadFenceAgent(*fenceProgram, *fenceOptions)
+		if err != nil {
+			return badInput(err)
+		}
 		var store *ledger.Client
 		gate := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
 			return store.Read(ctx, keys...)
@@ -71,6 +80,7 @@ func controllerCommand() *cobra.Command {
 		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.UseFormerAuthorities(former)
 		c.Webhooks = webhooks
+		c.FenceAgent = fenceAgent
 		c.Reflectors = reflectors
 		c.Connects, c.Probes = controller.AgentConnects, controller.ProbeKernels
 		priority.SetLowLatency()
@@ -100,6 +110,17 @@ func controllerCommand() *cobra.Command {
 		g.Go(func() error { return server.Serve(ctx, node) })
 		return g.Wait()
 	})
+}
+
+// loadFenceAgent returns nil if the operator has named none.
+func loadFenceAgent(program, optionsFile string) (*fencing.Agent, error) {
+	switch {
+	case program != "":
+		return fencing.New(program, optionsFile)
+	case optionsFile != "":
+		return nil, errors.New("--fence-options is for a fence agent; name that with --fence")
+	}
+	return nil, nil
 }
 
 func loadWebhooks(urls []string, secretFile string) (webhooks []*events.Webhook, err error) {

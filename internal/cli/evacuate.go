@@ -23,8 +23,9 @@ you have mended the cause. The controller goes on if you interrupt the command.
 
 To empty a host that still runs, use "ferry drain".
 
-WARNING: Ferry refuses --fenced while the host's kernel answers, but cannot tell a host that
-is cut off from one that is off. If the host is only cut off, its VMs will run twice.`,
+If the controller has a fence agent, --fenced needs the power's status to be off, and
+"ferry host fence" brings that about. Without one, Ferry cannot tell a host that is cut off
+from one that is off: if the host is only cut off, its VMs will run twice.`,
 		Args: cobra.ExactArgs(1),
 	}
 	request := &ferryv1.EvacuateHostRequest{}

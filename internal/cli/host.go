@@ -19,7 +19,7 @@ func init() { verbs = append(verbs, hostCommand) }
 
 func hostCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "host", Short: "List hosts, check whether they are safe to power off, or declare them down"}
-	cmd.AddCommand(hostListCommand(), hostLabelCommand(), hostCheckCommand(), hostAddCommand(), hostRemoveCommand(), hostReaddressCommand(), hostDownCommand(), hostEvacuateCommand(),
+	cmd.AddCommand(hostListCommand(), hostLabelCommand(), hostCheckCommand(), hostAddCommand(), hostRemoveCommand(), hostReaddressCommand(), hostDownCommand(), hostFenceCommand(), hostEvacuateCommand(),
 		markCommand(&ferryv1.MarkHostsRequest{Down: new(false)}, "no longer down", &cobra.Command{
 			Use:   "up RACK|HOST...",
 			Short: "Declare that hosts which were down are powered on again",

@@ -66,8 +66,8 @@ needs that too if Ferry cannot prove that its saved definition names its latest 
 If the VM's host does not answer, first declare it down with "ferry host down". A VM that
 was running there also needs --fenced.
 
-Warning: Ferry refuses --fenced while that host's kernel answers. If the host is cut off and
-still has power, two copies of the VM will run.`,
+Warning: Only a fence agent can check --fenced for a host that answers nobody. Without one,
+two copies of the VM will run if that host is cut off and still has power.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	request := &ferryv1.StartVMsRequest{}

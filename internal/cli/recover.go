@@ -35,8 +35,8 @@ no other copy has it.
 Either way, the destination must not be running the VM. Ferry checks that by itself
 if the destination has rebooted. Otherwise power it off, and pass --fenced.
 
-WARNING: Ferry refuses --fenced while the destination's kernel answers. If the
-destination is cut off and still has power, two copies of the VM will run.
+WARNING: Only a fence agent can check --fenced for a host that answers nobody. Without
+one, two copies of the VM will run if the destination is cut off and still has power.
 
 A VM can neither start nor resume if a host vanished just as its local disks changed
 hands. Power that host on, and the disks' move ends by itself. If the host is lost for

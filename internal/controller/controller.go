@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/once"
@@ -52,6 +53,9 @@ type Controller struct {
 	// Probes refutes a false --fenced. On a real network, set it to ProbeKernels before Run.
 	// Otherwise only the agents probe.
 	Probes func(context.Context, []netip.Addr) ([]bool, error)
+
+	// FenceAgent cuts hosts' power, and checks each --fenced. Set it before Run, if there is one.
+	FenceAgent *fencing.Agent
 
 	self   ledger.Leader
 	ledger *ledger.Client

@@ -94,7 +94,7 @@ func (c *Controller) lead(ctx context.Context) {
 }
 
 func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
-	t = &term{Term: shared, controller: c, gate: once.New(), proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel}}
+	t = &term{Term: shared, controller: c, gate: once.New(), proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel, FenceAgent: c.FenceAgent}}
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)

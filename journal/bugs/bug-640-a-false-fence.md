@@ -13,7 +13,7 @@ A command that names VMs speaks of their silent hosts, and after a restore of ev
 
 The power-off check's last probes were not used. They can be two seconds old, so they would refuse the true fence of a host that has just been switched off.
 
-**What stays.** A host that answers nobody looks the same with and without power, so there the flag is still the operator's word.
+**What stays.** A host that answers nobody looks the same with and without power, so there the flag was still the operator's word. [A fence agent](../fencing.md) now checks it.
 
 **Cost.** A command with `--fenced` takes two seconds longer. A machine that has rebooted and runs no agent cannot be fenced: its agent must be started, or its power cut.
 

@@ -83,6 +83,8 @@ const (
 	FerryServiceMarkHostsProcedure = "/ferry.v1.FerryService/MarkHosts"
 	// FerryServiceLabelHostsProcedure is the fully-qualified name of the FerryService's LabelHosts RPC.
 	FerryServiceLabelHostsProcedure = "/ferry.v1.FerryService/LabelHosts"
+	// FerryServiceFenceHostsProcedure is the fully-qualified name of the FerryService's FenceHosts RPC.
+	FerryServiceFenceHostsProcedure = "/ferry.v1.FerryService/FenceHosts"
 	// FerryServiceEvacuateHostProcedure is the fully-qualified name of the FerryService's EvacuateHost
 	// RPC.
 	FerryServiceEvacuateHostProcedure = "/ferry.v1.FerryService/EvacuateHost"
@@ -189,6 +191,9 @@ type FerryServiceClient interface {
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// LabelHosts changes hosts' labels. It returns once the moves that needed a removed label have ended.
 	LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error)
+	// FenceHosts cuts hosts' power through the controller's fence agent, checks that it is off, and declares
+	// them down and fenced. It is `failed_precondition` for a host that answers and is not safe to power off.
+	FenceHosts(context.Context, *FenceHostsRequest) (*FenceHostsResponse, error)
 	// EvacuateHost declares a host down and fenced, and boots the VMs that ran there on other hosts.
 	EvacuateHost(context.Context, *EvacuateHostRequest) (*EvacuateHostResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
@@ -386,6 +391,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("LabelHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		fenceHosts: connect.NewClient[FenceHostsRequest, FenceHostsResponse](
+			httpClient,
+			baseURL+FerryServiceFenceHostsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("FenceHosts")),
+			connect.WithClientOptions(opts...),
+		),
 		evacuateHost: connect.NewClient[EvacuateHostRequest, EvacuateHostResponse](
 			httpClient,
 			baseURL+FerryServiceEvacuateHostProcedure,
@@ -529,6 +540,7 @@ type ferryServiceClient struct {
 	readdressHost    *connect.Client[ReaddressHostRequest, ReaddressHostResponse]
 	markHosts        *connect.Client[MarkHostsRequest, MarkHostsResponse]
 	labelHosts       *connect.Client[LabelHostsRequest, LabelHostsResponse]
+	fenceHosts       *connect.Client[FenceHostsRequest, FenceHostsResponse]
 	evacuateHost     *connect.Client[EvacuateHostRequest, EvacuateHostResponse]
 	undrain          *connect.Client[UndrainRequest, UndrainResponse]
 	listMaintenances *connect.Client[ListMaintenancesRequest, ListMaintenancesResponse]
@@ -741,6 +753,15 @@ func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *MarkHostsReques
 // LabelHosts calls ferry.v1.FerryService.LabelHosts.
 func (c *ferryServiceClient) LabelHosts(ctx context.Context, req *LabelHostsRequest) (*LabelHostsResponse, error) {
 	response, err := c.labelHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FenceHosts calls ferry.v1.FerryService.FenceHosts.
+func (c *ferryServiceClient) FenceHosts(ctx context.Context, req *FenceHostsRequest) (*FenceHostsResponse, error) {
+	response, err := c.fenceHosts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -963,6 +984,9 @@ type FerryServiceHandler interface {
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// LabelHosts changes hosts' labels. It returns once the moves that needed a removed label have ended.
 	LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error)
+	// FenceHosts cuts hosts' power through the controller's fence agent, checks that it is off, and declares
+	// them down and fenced. It is `failed_precondition` for a host that answers and is not safe to power off.
+	FenceHosts(context.Context, *FenceHostsRequest) (*FenceHostsResponse, error)
 	// EvacuateHost declares a host down and fenced, and boots the VMs that ran there on other hosts.
 	EvacuateHost(context.Context, *EvacuateHostRequest) (*EvacuateHostResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
@@ -1156,6 +1180,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("LabelHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceFenceHostsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceFenceHostsProcedure,
+		svc.FenceHosts,
+		connect.WithSchema(ferryServiceMethods.ByName("FenceHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceEvacuateHostHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceEvacuateHostProcedure,
 		svc.EvacuateHost,
@@ -1318,6 +1348,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
 		case FerryServiceLabelHostsProcedure:
 			ferryServiceLabelHostsHandler.ServeHTTP(w, r)
+		case FerryServiceFenceHostsProcedure:
+			ferryServiceFenceHostsHandler.ServeHTTP(w, r)
 		case FerryServiceEvacuateHostProcedure:
 			ferryServiceEvacuateHostHandler.ServeHTTP(w, r)
 		case FerryServiceUndrainProcedure:
@@ -1449,6 +1481,10 @@ func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsReq
 
 func (UnimplementedFerryServiceHandler) LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.LabelHosts is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) FenceHosts(context.Context, *FenceHostsRequest) (*FenceHostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.FenceHosts is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) EvacuateHost(context.Context, *EvacuateHostRequest) (*EvacuateHostResponse, error) {

@@ -2186,6 +2186,113 @@ func (x *LabelHostsResponse) GetWarnings() []string {
 	return nil
 }
 
+type FenceHostsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A host or a rack.
+	Place string `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	// Cut the power even of a host whose agent answers.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// The operator has cut the power. That stands in for a status which the fence agent cannot read.
+	Manual        bool `protobuf:"varint,3,opt,name=manual,proto3" json:"manual,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceHostsRequest) Reset() {
+	*x = FenceHostsRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceHostsRequest) ProtoMessage() {}
+
+func (x *FenceHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceHostsRequest.ProtoReflect.Descriptor instead.
+func (*FenceHostsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *FenceHostsRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *FenceHostsRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *FenceHostsRequest) GetManual() bool {
+	if x != nil {
+		return x.Manual
+	}
+	return false
+}
+
+type FenceHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceHostsResponse) Reset() {
+	*x = FenceHostsResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceHostsResponse) ProtoMessage() {}
+
+func (x *FenceHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceHostsResponse.ProtoReflect.Descriptor instead.
+func (*FenceHostsResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *FenceHostsResponse) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 type EvacuateHostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -2197,7 +2304,7 @@ type EvacuateHostRequest struct {
 
 func (x *EvacuateHostRequest) Reset() {
 	*x = EvacuateHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2316,7 @@ func (x *EvacuateHostRequest) String() string {
 func (*EvacuateHostRequest) ProtoMessage() {}
 
 func (x *EvacuateHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2329,7 @@ func (x *EvacuateHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvacuateHostRequest.ProtoReflect.Descriptor instead.
 func (*EvacuateHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EvacuateHostRequest) GetHost() string {
@@ -2253,7 +2360,7 @@ type EvacuateHostResponse struct {
 
 func (x *EvacuateHostResponse) Reset() {
 	*x = EvacuateHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2372,7 @@ func (x *EvacuateHostResponse) String() string {
 func (*EvacuateHostResponse) ProtoMessage() {}
 
 func (x *EvacuateHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2385,7 @@ func (x *EvacuateHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvacuateHostResponse.ProtoReflect.Descriptor instead.
 func (*EvacuateHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EvacuateHostResponse) GetVms() []*VM {
@@ -2312,7 +2419,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2431,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2444,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -2359,7 +2466,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2478,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2491,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -2409,7 +2516,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2528,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2541,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 type ListMaintenancesResponse struct {
@@ -2448,7 +2555,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2567,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2580,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -2505,7 +2612,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2624,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2637,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -2570,7 +2677,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2689,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2702,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -2634,7 +2741,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2753,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2766,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 type ListLaggingResponse struct {
@@ -2673,7 +2780,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2792,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2805,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -2726,7 +2833,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2845,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2858,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Laggard) GetName() string {
@@ -2776,7 +2883,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2895,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2908,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 type AuditRoutesResponse struct {
@@ -2818,7 +2925,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2937,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2950,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -2889,7 +2996,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3008,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3021,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -2965,7 +3072,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3084,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3097,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -3054,7 +3161,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3173,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3186,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -3106,7 +3213,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3225,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3238,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -3150,7 +3257,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3269,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3282,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -3194,7 +3301,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3313,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3326,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -3246,7 +3353,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3365,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3378,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -3312,7 +3419,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3431,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3444,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -3356,7 +3463,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3475,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3488,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -3400,7 +3507,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3519,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3532,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -3447,7 +3554,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3566,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3579,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -3498,7 +3605,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3617,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3630,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3690,7 +3797,13 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
 	"\x12LabelHostsResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"A\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"W\n" +
+	"\x11FenceHostsRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
+	"\x06manual\x18\x03 \x01(\bR\x06manual\":\n" +
+	"\x12FenceHostsResponse\x12$\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"A\n" +
 	"\x13EvacuateHostRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"w\n" +
@@ -3773,7 +3886,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xd4\x17\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x9d\x18\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3800,7 +3913,9 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\rReaddressHost\x12\x1e.ferry.v1.ReaddressHostRequest\x1a\x1f.ferry.v1.ReaddressHostResponse\x12D\n" +
 	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12G\n" +
 	"\n" +
-	"LabelHosts\x12\x1b.ferry.v1.LabelHostsRequest\x1a\x1c.ferry.v1.LabelHostsResponse\x12M\n" +
+	"LabelHosts\x12\x1b.ferry.v1.LabelHostsRequest\x1a\x1c.ferry.v1.LabelHostsResponse\x12G\n" +
+	"\n" +
+	"FenceHosts\x12\x1b.ferry.v1.FenceHostsRequest\x1a\x1c.ferry.v1.FenceHostsResponse\x12M\n" +
 	"\fEvacuateHost\x12\x1d.ferry.v1.EvacuateHostRequest\x1a\x1e.ferry.v1.EvacuateHostResponse\x12>\n" +
 	"\aUndrain\x12\x18.ferry.v1.UndrainRequest\x1a\x19.ferry.v1.UndrainResponse\x12^\n" +
 	"\x10ListMaintenances\x12!.ferry.v1.ListMaintenancesRequest\x1a\".ferry.v1.ListMaintenancesResponse\"\x03\x90\x02\x01\x12U\n" +
@@ -3833,7 +3948,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -3873,198 +3988,203 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*MarkHostsResponse)(nil),        // 35: ferry.v1.MarkHostsResponse
 	(*LabelHostsRequest)(nil),        // 36: ferry.v1.LabelHostsRequest
 	(*LabelHostsResponse)(nil),       // 37: ferry.v1.LabelHostsResponse
-	(*EvacuateHostRequest)(nil),      // 38: ferry.v1.EvacuateHostRequest
-	(*EvacuateHostResponse)(nil),     // 39: ferry.v1.EvacuateHostResponse
-	(*UndrainRequest)(nil),           // 40: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 41: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 42: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 43: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 44: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 45: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 46: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 47: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 48: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 49: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 50: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 51: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 52: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 53: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 54: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 55: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 56: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 57: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 58: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 59: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 60: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 61: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 62: ferry.v1.ListJobsResponse
-	nil,                              // 63: ferry.v1.AdoptDomainsRequest.JoinEntry
-	nil,                              // 64: ferry.v1.AdoptDomainsRequest.IpsEntry
-	nil,                              // 65: ferry.v1.AdoptDomainsResponse.FailuresEntry
-	nil,                              // 66: ferry.v1.StopVMsRequest.SequencesEntry
-	nil,                              // 67: ferry.v1.DeleteVMsRequest.MacsEntry
-	nil,                              // 68: ferry.v1.LabelHostsRequest.LabelsEntry
-	(*Policy)(nil),                   // 69: ferry.v1.Policy
-	(*VM)(nil),                       // 70: ferry.v1.VM
-	(*Spec)(nil),                     // 71: ferry.v1.Spec
-	(*durationpb.Duration)(nil),      // 72: google.protobuf.Duration
-	(*Host)(nil),                     // 73: ferry.v1.Host
-	(*Blocker)(nil),                  // 74: ferry.v1.Blocker
-	(*Maintenance)(nil),              // 75: ferry.v1.Maintenance
-	(*Order)(nil),                    // 76: ferry.v1.Order
-	(*Job)(nil),                      // 77: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 78: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 79: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 80: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 81: ferry.v1.DeleteNetworkRequest
-	(*SubmitRolloutRequest)(nil),     // 82: ferry.v1.SubmitRolloutRequest
-	(*GetRolloutRequest)(nil),        // 83: ferry.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),      // 84: ferry.v1.ListRolloutsRequest
-	(*SteerRolloutRequest)(nil),      // 85: ferry.v1.SteerRolloutRequest
-	(*RestoreRolloutRequest)(nil),    // 86: ferry.v1.RestoreRolloutRequest
-	(*ClaimRackRequest)(nil),         // 87: ferry.v1.ClaimRackRequest
-	(*ReleaseRackRequest)(nil),       // 88: ferry.v1.ReleaseRackRequest
-	(*ListEventsResponse)(nil),       // 89: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 90: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 91: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 92: ferry.v1.DeleteNetworkResponse
-	(*SubmitRolloutResponse)(nil),    // 93: ferry.v1.SubmitRolloutResponse
-	(*GetRolloutResponse)(nil),       // 94: ferry.v1.GetRolloutResponse
-	(*ListRolloutsResponse)(nil),     // 95: ferry.v1.ListRolloutsResponse
-	(*SteerRolloutResponse)(nil),     // 96: ferry.v1.SteerRolloutResponse
-	(*RestoreRolloutResponse)(nil),   // 97: ferry.v1.RestoreRolloutResponse
-	(*ClaimRackResponse)(nil),        // 98: ferry.v1.ClaimRackResponse
-	(*ReleaseRackResponse)(nil),      // 99: ferry.v1.ReleaseRackResponse
+	(*FenceHostsRequest)(nil),        // 38: ferry.v1.FenceHostsRequest
+	(*FenceHostsResponse)(nil),       // 39: ferry.v1.FenceHostsResponse
+	(*EvacuateHostRequest)(nil),      // 40: ferry.v1.EvacuateHostRequest
+	(*EvacuateHostResponse)(nil),     // 41: ferry.v1.EvacuateHostResponse
+	(*UndrainRequest)(nil),           // 42: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 43: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 44: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 45: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 46: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 47: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 48: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 49: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 50: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 51: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 52: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 53: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 54: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 55: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 56: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 57: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 58: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 59: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 60: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 61: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 62: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 63: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 64: ferry.v1.ListJobsResponse
+	nil,                              // 65: ferry.v1.AdoptDomainsRequest.JoinEntry
+	nil,                              // 66: ferry.v1.AdoptDomainsRequest.IpsEntry
+	nil,                              // 67: ferry.v1.AdoptDomainsResponse.FailuresEntry
+	nil,                              // 68: ferry.v1.StopVMsRequest.SequencesEntry
+	nil,                              // 69: ferry.v1.DeleteVMsRequest.MacsEntry
+	nil,                              // 70: ferry.v1.LabelHostsRequest.LabelsEntry
+	(*Policy)(nil),                   // 71: ferry.v1.Policy
+	(*VM)(nil),                       // 72: ferry.v1.VM
+	(*Spec)(nil),                     // 73: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 74: google.protobuf.Duration
+	(*Host)(nil),                     // 75: ferry.v1.Host
+	(*Blocker)(nil),                  // 76: ferry.v1.Blocker
+	(*Maintenance)(nil),              // 77: ferry.v1.Maintenance
+	(*Order)(nil),                    // 78: ferry.v1.Order
+	(*Job)(nil),                      // 79: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 80: ferry.v1.ListEventsRequest
+	(*CreateNetworkRequest)(nil),     // 81: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 82: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 83: ferry.v1.DeleteNetworkRequest
+	(*SubmitRolloutRequest)(nil),     // 84: ferry.v1.SubmitRolloutRequest
+	(*GetRolloutRequest)(nil),        // 85: ferry.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),      // 86: ferry.v1.ListRolloutsRequest
+	(*SteerRolloutRequest)(nil),      // 87: ferry.v1.SteerRolloutRequest
+	(*RestoreRolloutRequest)(nil),    // 88: ferry.v1.RestoreRolloutRequest
+	(*ClaimRackRequest)(nil),         // 89: ferry.v1.ClaimRackRequest
+	(*ReleaseRackRequest)(nil),       // 90: ferry.v1.ReleaseRackRequest
+	(*ListEventsResponse)(nil),       // 91: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 92: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 93: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 94: ferry.v1.DeleteNetworkResponse
+	(*SubmitRolloutResponse)(nil),    // 95: ferry.v1.SubmitRolloutResponse
+	(*GetRolloutResponse)(nil),       // 96: ferry.v1.GetRolloutResponse
+	(*ListRolloutsResponse)(nil),     // 97: ferry.v1.ListRolloutsResponse
+	(*SteerRolloutResponse)(nil),     // 98: ferry.v1.SteerRolloutResponse
+	(*RestoreRolloutResponse)(nil),   // 99: ferry.v1.RestoreRolloutResponse
+	(*ClaimRackResponse)(nil),        // 100: ferry.v1.ClaimRackResponse
+	(*ReleaseRackResponse)(nil),      // 101: ferry.v1.ReleaseRackResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
-	63, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
-	64, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
-	69, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
-	70, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
-	65, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
-	5,  // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	71, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	70, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	70, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	72, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	66, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
-	70, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	70, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
-	15, // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
-	15, // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	67, // 15: ferry.v1.DeleteVMsRequest.macs:type_name -> ferry.v1.DeleteVMsRequest.MacsEntry
-	69, // 16: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	70, // 17: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	70, // 18: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	70, // 19: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	73, // 20: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	73, // 21: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	73, // 22: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
-	73, // 23: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	68, // 24: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
-	73, // 25: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
-	70, // 26: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
-	74, // 27: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
-	73, // 28: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	75, // 29: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	72, // 30: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	74, // 31: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	48, // 32: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
-	48, // 33: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	52, // 34: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	51, // 35: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	76, // 36: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	72, // 37: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	77, // 38: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	77, // 39: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	77, // 40: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	77, // 41: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	77, // 42: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 43: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	78, // 44: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,  // 45: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,  // 46: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,  // 47: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,  // 48: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11, // 49: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13, // 50: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16, // 51: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18, // 52: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20, // 53: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22, // 54: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24, // 55: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	79, // 56: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	80, // 57: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	81, // 58: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26, // 59: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28, // 60: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30, // 61: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32, // 62: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
-	34, // 63: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	36, // 64: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
-	38, // 65: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
-	40, // 66: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	42, // 67: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	44, // 68: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	46, // 69: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	49, // 70: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	53, // 71: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	55, // 72: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	57, // 73: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	59, // 74: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	61, // 75: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	82, // 76: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
-	83, // 77: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
-	84, // 78: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
-	85, // 79: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
-	86, // 80: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
-	87, // 81: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
-	88, // 82: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
-	1,  // 83: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	89, // 84: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 85: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 86: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 87: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 88: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 89: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 90: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 91: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 92: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 93: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 94: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 95: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	90, // 96: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	91, // 97: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	92, // 98: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 99: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 100: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 101: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 102: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35, // 103: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37, // 104: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
-	39, // 105: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
-	41, // 106: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	43, // 107: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	45, // 108: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	47, // 109: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	50, // 110: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	54, // 111: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	56, // 112: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	58, // 113: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	60, // 114: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	62, // 115: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	93, // 116: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
-	94, // 117: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
-	95, // 118: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
-	96, // 119: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
-	97, // 120: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
-	98, // 121: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
-	99, // 122: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
-	83, // [83:123] is the sub-list for method output_type
-	43, // [43:83] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	65,  // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
+	66,  // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
+	71,  // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	72,  // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	67,  // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
+	5,   // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
+	73,  // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	72,  // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	72,  // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	74,  // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	68,  // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
+	72,  // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	72,  // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	15,  // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
+	15,  // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
+	69,  // 15: ferry.v1.DeleteVMsRequest.macs:type_name -> ferry.v1.DeleteVMsRequest.MacsEntry
+	71,  // 16: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	72,  // 17: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	72,  // 18: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	72,  // 19: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	75,  // 20: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	75,  // 21: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	75,  // 22: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
+	75,  // 23: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	70,  // 24: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
+	75,  // 25: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
+	75,  // 26: ferry.v1.FenceHostsResponse.hosts:type_name -> ferry.v1.Host
+	72,  // 27: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
+	76,  // 28: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
+	75,  // 29: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	77,  // 30: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	74,  // 31: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	76,  // 32: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	50,  // 33: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
+	50,  // 34: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	54,  // 35: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	53,  // 36: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	78,  // 37: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	74,  // 38: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	79,  // 39: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	79,  // 40: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	79,  // 41: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	79,  // 42: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	79,  // 43: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,   // 44: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	80,  // 45: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,   // 46: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,   // 47: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,   // 48: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,   // 49: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11,  // 50: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13,  // 51: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16,  // 52: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18,  // 53: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20,  // 54: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22,  // 55: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24,  // 56: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	81,  // 57: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	82,  // 58: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	83,  // 59: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26,  // 60: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28,  // 61: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30,  // 62: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32,  // 63: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34,  // 64: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	36,  // 65: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
+	38,  // 66: ferry.v1.FerryService.FenceHosts:input_type -> ferry.v1.FenceHostsRequest
+	40,  // 67: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
+	42,  // 68: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	44,  // 69: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	46,  // 70: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	48,  // 71: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	51,  // 72: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	55,  // 73: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	57,  // 74: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	59,  // 75: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	61,  // 76: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	63,  // 77: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	84,  // 78: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
+	85,  // 79: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
+	86,  // 80: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
+	87,  // 81: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
+	88,  // 82: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
+	89,  // 83: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
+	90,  // 84: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
+	1,   // 85: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	91,  // 86: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,   // 87: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,   // 88: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,   // 89: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10,  // 90: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12,  // 91: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14,  // 92: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17,  // 93: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19,  // 94: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21,  // 95: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23,  // 96: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25,  // 97: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	92,  // 98: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	93,  // 99: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	94,  // 100: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27,  // 101: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29,  // 102: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31,  // 103: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33,  // 104: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35,  // 105: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37,  // 106: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
+	39,  // 107: ferry.v1.FerryService.FenceHosts:output_type -> ferry.v1.FenceHostsResponse
+	41,  // 108: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
+	43,  // 109: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	45,  // 110: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	47,  // 111: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	49,  // 112: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	52,  // 113: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	56,  // 114: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	58,  // 115: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	60,  // 116: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	62,  // 117: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	64,  // 118: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	95,  // 119: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
+	96,  // 120: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
+	97,  // 121: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
+	98,  // 122: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
+	99,  // 123: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
+	100, // 124: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
+	101, // 125: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
+	85,  // [85:126] is the sub-list for method output_type
+	44,  // [44:85] is the sub-list for method input_type
+	44,  // [44:44] is the sub-list for extension type_name
+	44,  // [44:44] is the sub-list for extension extendee
+	0,   // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -4078,14 +4198,14 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_network_proto_init()
 	file_api_ferry_v1_rollout_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

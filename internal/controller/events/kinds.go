@@ -30,6 +30,7 @@ var kinds = map[string]string{
 	"DeleteNetwork":  "network.delete",
 	"AddHost":        "host.add",
 	"EvacuateHost":   "host.evacuate",
+	"FenceHosts":     "host.fence",
 	"LabelHosts":     "host.label",
 	"RemoveHost":     "host.remove",
 	"ReaddressHost":  "host.readdress",

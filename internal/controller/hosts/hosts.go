@@ -210,8 +210,7 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 	}
 	described, err := r.describeChangedHosts(ctx, inventory.Names(hosts), req.GetDown())
 	if req.Fenced && err == nil {
-		r.Fleet.Fence(incarnation, inventory.Names(hosts))
-		_, err = r.proof.SaveVouched(ctx)
+		err = r.recordFence(ctx, incarnation, inventory.Names(hosts))
 	}
 	return &ferryv1.MarkHostsResponse{Hosts: described}, err
 }

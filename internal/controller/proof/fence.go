@@ -10,14 +10,28 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 )
 
-// This file refuses an operator's word that a host is powered off, if Ferry can show it to be
-// false. Every command that takes --fenced comes here before it changes anything. One moment
+// This file checks an operator's word that a host is powered off. With a fence agent, the word needs
+// the status "off". Without one, it stands unless the host answers.
+//
+// Every command that takes --fenced comes here before it changes anything. One moment
 // without power is enough: it ends the host's VMs, and none starts there again without a leader.
 
-// CheckPoweredOff fails if the agent or the kernel of any of these hosts answers.
+// CheckPoweredOff fails if any of these hosts answers, or the fence agent does not report it as off.
 func (p *Prover) CheckPoweredOff(ctx context.Context, names ...string) error {
+	if err := p.CheckSilent(ctx, names...); err != nil {
+		return err
+	}
+	return p.CheckPowerSwitches(ctx, p.withAgents(names), p.Fleet.IsFenced)
+}
+
+func (p *Prover) withAgents(names []string) []inventory.Host {
+	return p.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() && slices.Contains(names, h.Name) })
+}
+
+// CheckSilent fails if the agent or the kernel of any of these hosts answers.
+func (p *Prover) CheckSilent(ctx context.Context, names ...string) error {
 	p.Fleet.Ask(ctx, names...)
-	hosts := p.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() && slices.Contains(names, h.Name) })
+	hosts := p.withAgents(names)
 	for _, h := range hosts {
 		if h.Report.Answered() {
 			return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry drain %[1]s, which moves its VMs while they run", h.Name)
@@ -76,7 +90,7 @@ func (p *Prover) checkFence(ctx context.Context, names []string, destination str
 				return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry host up %[1]s", h.Name)
 			}
 		}
-		if err := p.CheckNoKernelAnswers(ctx, silent...); err != nil || len(silent) == 0 {
+		if err := p.checkHostsHaveNoPower(ctx, silent); err != nil || len(silent) == 0 {
 			return err
 		}
 	}

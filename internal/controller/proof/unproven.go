@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
@@ -31,6 +32,9 @@ type Prover struct {
 
 	// FindLiveKernel returns one of the hosts whose kernel answers, and who has heard it, if anybody has.
 	FindLiveKernel func(context.Context, []inventory.Host) (alive inventory.Host, witness string, err error)
+
+	// FenceAgent reads hosts' power switches. It is nil if the operator has named none.
+	FenceAgent *fencing.Agent
 
 	savingVouched sync.Mutex
 }

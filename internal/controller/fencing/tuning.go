@@ -1,0 +1,19 @@
+package fencing
+
+import "time"
+
+// RunsAtOnce is how many hosts' fence agents a caller should run at a time. Each is a Python
+// process of about 30 MB. It is a guess that covers most of a rack.
+const RunsAtOnce = 32
+
+const (
+	// actionTimeout ends an agent that hangs. With their default timeouts, the standard agents give up
+	// on a switch within about a minute.
+	actionTimeout = 2 * time.Minute
+
+	// outputWait is how long a child of an agent that has exited may keep its output open. It is a guess.
+	outputWait = time.Second
+
+	// maxQuotedBytes is how much of an agent's last line an error quotes.
+	maxQuotedBytes = 400
+)
