@@ -145,6 +145,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 
 | Entry | Decision |
 | --- | --- |
+| [The demo on a noisy machine](demo-on-a-noisy-machine.md) | A sleeping thread on each core tells the machine's stalls from Ferry's. |
 | [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [Excuses that never ended](endless-excuses.md) | Every excuse has an end, and every VM must answer at the end of a run. |
 | [Simulating the controller](simulation.md) | The real controller runs on a virtual clock and a repeatable runtime, and is judged by what operators asked for. |

@@ -47,7 +47,7 @@ var chapters = []struct{ title, verbs string }{
 	{"The fleet", "vm host network events history explain page recover audit"},
 	{"Installing", "init token join renew reissue revoke authority doctor trial version"},
 	{"Daemons", "agent controller reflector store"},
-	{"Rehearsing and measuring", "lab bench"},
+	{"Rehearsing and measuring", "demo lab bench"},
 }
 
 // Main runs the command line and returns its exit code.

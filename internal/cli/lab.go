@@ -59,11 +59,17 @@ func addLabFlags(cmd *cobra.Command) *labFlags {
 // config reads a scenario, and settles what the flags leave open.
 func (f *labFlags) config(path string) (lab.Config, error) {
 	s, err := scenario.Load(path)
-	if err == nil && f.modelled {
-		err = s.ModelHosts()
-	}
 	if err != nil {
 		return lab.Config{}, badInput(err)
+	}
+	return f.configOf(s)
+}
+
+func (f *labFlags) configOf(s *scenario.Scenario) (lab.Config, error) {
+	if f.modelled {
+		if err := s.ModelHosts(); err != nil {
+			return lab.Config{}, badInput(err)
+		}
 	}
 	if !(f.scale >= 1e-4 && f.scale <= 100) {
 		return lab.Config{}, badInput(fmt.Errorf("--scale must be from 0.0001 to 100, not %v", f.scale))

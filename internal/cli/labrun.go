@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,7 @@ func labRunCommand() *cobra.Command {
 		Short: "Play a scenario, and judge whether every promise held",
 		Args:  cobra.ExactArgs(1),
 	}
-	flags, verdict := addLabFlags(cmd), addVerdictFlags(cmd)
+	flags, verdict := addLabFlags(cmd), addVerdictFlags(cmd, judgeAll)
 	keep := cmd.Flags().String("record", "", "the `directory` for the run's record (default $FERRY_LAB/record)")
 	drawn := cmd.Flags().String("page", "", "the `file` for pictures of the run, as HTML (default $FERRY_LAB/page.html)")
 	launchers := map[string]string{}
@@ -40,7 +41,7 @@ func labRunCommand() *cobra.Command {
 			return badInput(err)
 		}
 		config.Page = *drawn
-		config.WatchDelays = verdict.judge == "timely"
+		verdict.apply(&config)
 		if err := runWhereFree(cmd.Context(), &config, *keep); err != nil {
 			return labExit(err)
 		}
@@ -90,7 +91,7 @@ func labJudgeCommand() *cobra.Command {
 		Short: "Judge the saved records of a run, from one machine or many",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	verdict := addVerdictFlags(cmd)
+	verdict := addVerdictFlags(cmd, judgeAll)
 	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
@@ -102,20 +103,28 @@ func labJudgeCommand() *cobra.Command {
 	return cmd
 }
 
+// The values of --judge.
+const (
+	judgeAll    = "all"
+	judgeFair   = "fair"
+	judgeTimely = "timely"
+	judgeSafety = "safety"
+)
+
 // verdictFlags are those of the verbs that judge a record.
 type verdictFlags struct{ report, judge string }
 
-func addVerdictFlags(cmd *cobra.Command) *verdictFlags {
+func addVerdictFlags(cmd *cobra.Command, judge string) *verdictFlags {
 	v := new(verdictFlags)
 	cmd.Flags().StringVar(&v.report, "report", "", "also write the report to this `file`, as JSON")
-	cmd.Flags().StringVar(&v.judge, "judge", "all", "all; timely: excuse lateness that the machine's own stalls explain; or safety: report the milliseconds but do not fail on them")
+	cmd.Flags().StringVar(&v.judge, "judge", judge, "all; fair: excuse lateness while a core stood still; timely: or while threads waited for cores; or safety: report the milliseconds but do not fail on them")
 	return v
 }
 
 // check finds out before a run, and not after it, that a flag will not do.
 func (v *verdictFlags) check() error {
-	if v.judge != "all" && v.judge != "timely" && v.judge != "safety" {
-		return badInput(fmt.Errorf("--judge takes all, timely or safety, not %q", v.judge))
+	if !slices.Contains([]string{judgeAll, judgeFair, judgeTimely, judgeSafety}, v.judge) {
+		return badInput(fmt.Errorf("--judge takes all, fair, timely or safety, not %q", v.judge))
 	}
 	if _, err := os.Stat(filepath.Dir(v.report)); err != nil {
 		return badInput(fmt.Errorf("there is nowhere to write the report: %w", err))
@@ -123,12 +132,17 @@ func (v *verdictFlags) check() error {
 	return nil
 }
 
+// apply has a run record the evidence that this way of judging needs.
+func (v *verdictFlags) apply(config *lab.Config) {
+	config.WatchCores, config.WatchDelays = v.judge == judgeFair, v.judge == judgeTimely
+}
+
 func (v *verdictFlags) give(cmd *cobra.Command, asJSON bool, dirs ...string) error {
 	run, err := record.Load(dirs...)
 	if err != nil {
 		return badInput(err)
 	}
-	report := judge.Judge(run, judge.Options{SafetyOnly: v.judge != "all", Timely: v.judge == "timely"})
+	report := judge.Judge(run, judge.Options{SafetyOnly: v.judge != judgeAll, Timely: v.judge == judgeFair || v.judge == judgeTimely})
 	text, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return err

@@ -48,7 +48,8 @@ type Config struct {
 	Page           string             // where a run saves the controller's web page; empty for the usual place
 	IsolatedGuests bool               // see linux.Image
 	TinyGuests     bool               // see linux.BuildTiny
-	WatchDelays    bool               // see package delays
+	WatchDelays    bool               // see delays.Watch
+	WatchCores     bool               // see delays.WatchCores
 	Launchers      map[string]string  // see layout.Config
 	Quiet          bool               // show no progress
 
@@ -63,7 +64,7 @@ type Config struct {
 }
 
 func (c Config) layout() *layout.Layout {
-	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, TinyGuests: c.TinyGuests, WatchDelays: c.WatchDelays, Launchers: c.Launchers, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
+	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, TinyGuests: c.TinyGuests, WatchDelays: c.WatchDelays, WatchCores: c.WatchCores, Launchers: c.Launchers, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
 }
 
 // An UnfitError says why nothing was started.

@@ -11,27 +11,31 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/system/cputime"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Watch looks at every process in /proc until ctx ends, so it must run in the lab's sandbox. It asks
 // nodeOf which node a process belongs to.
 func Watch(ctx context.Context, nodeOf func(pid int) string, found func(record.Delay)) {
+	runtime.LockOSThread() // to measure its own CPU time
+	defer runtime.UnlockOSThread()
 	w := watcher{proc: "/proc", nodeOf: nodeOf}
 	w.look(0)
 	for last, going := time.Now(), true; going; {
-		due := time.Now().Add(lookInterval)
+		busyBefore := cputime.OfThread()
 		going = wait.For(ctx, lookInterval)
-		overslept := max(time.Since(due), 0) // as when the whole machine stands still
 		waited := w.look(time.Since(last))
-		waited[record.TheLab] += overslept
 		now := time.Now()
+		// What it has spent neither asleep nor on a core, it has lost, as when the whole machine stands still.
+		waited[record.TheLab] += max(now.Sub(last)-lookInterval-(cputime.OfThread()-busyBefore), 0)
 		found(record.Delay{Start: last, End: now, Waited: waited})
 		last = now
 	}

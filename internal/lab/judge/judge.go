@@ -24,8 +24,8 @@ type Options struct {
 	// See journal/chance-failures.md.
 	SafetyOnly bool
 
-	// Timely narrows SafetyOnly. A late route, a long silence or a missed deadline fails the run after
-	// all, unless the processes concerned were kept waiting by the machine.
+	// Timely narrows SafetyOnly. A late route, a long silence, a slow VM or a missed deadline fails the run
+	// after all, unless the processes concerned were kept waiting by the machine.
 	// It is off because the lab must then read two files for each thread, 20 times a second. Turn it on in a test whose
 	// subject is lateness. The gain was not measured. See journal/bugs/bug-66-checks-that-cannot-fail.md.
 	Timely bool

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ func TestLatenessThatNoStallExplainsFailsALabTest(t *testing.T) {
 			}
 			if !passesWith("r1h0", 2400, 2*time.Second) || !passesWith(record.TheLab, 2400, 2*time.Second) {
 				t.Error("a stall of the destination, or of the lab itself, does not excuse the run")
+			}
+			if r := s.judge(Options{SafetyOnly: true, Timely: true}); !r.MachineStalled || !strings.Contains(r.Table(), "could not judge the times") {
+				t.Errorf("the report does not say that the machine stalled\n%s", r.Table())
 			}
 			if everyNodeCounts := s.Steps[0].End.Equal(at(7500)); passesWith("r0h1", 2400, 2*time.Second) != everyNodeCounts {
 				t.Error("a stall of a host that took no part must excuse only a deadline")

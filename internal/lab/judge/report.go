@@ -40,7 +40,7 @@ type Standing string
 
 const (
 	Held      Standing = "held"
-	Excused   Standing = "excused" // it yielded only to faults, which the Excuses name
+	Excused   Standing = "excused" // it yielded only to faults, which the Excuses name, or to the machine's stalls
 	Unchecked Standing = "unchecked"
 	Broken    Standing = "broken"
 )
@@ -59,6 +59,10 @@ type Report struct {
 	Failures  []Failure          `json:"failures"`
 	Excuses   []*Excuse          `json:"excuses"`
 	Steps     []Step             `json:"steps"`
+
+	// MachineStalled means that the machine's own stalls excuse some lateness, so the run does not
+	// show whether Ferry keeps its times. Only Options.Timely finds that out.
+	MachineStalled bool `json:"machine_stalled,omitzero"`
 
 	// Modelled means that the hosts were, and so is every figure. If they were too many to record,
 	// WatchedTables is of how many the judge has seen every route.

@@ -65,7 +65,9 @@ func (c *checker) checkWriteSpeed(v *vm, k conversation) {
 	}
 	c.report.Slowdown = max(c.report.Slowdown, worst)
 	if worst > limit {
-		c.tooSlow(Slowdown, "%s lost %.2f of its write speed in the second from %s, and its max_slowdown is %g", v.Name, worst, c.formatTime(worstAt), v.Policy.MaxSlowdown)
+		during := span{worstAt, worstAt + second}
+		over := lateness{during, time.Duration((worst - limit) * float64(time.Second)), c.hostsOf(v, k, during)}
+		c.late(Slowdown, over, "%s lost %.2f of its write speed in the second from %s, and its max_slowdown is %g", v.Name, worst, c.formatTime(worstAt), v.Policy.MaxSlowdown)
 	}
 }
 

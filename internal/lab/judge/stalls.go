@@ -18,12 +18,16 @@ type lateness struct {
 // late records a lateness, and what the machine's own stalls explain of it.
 func (c *checker) late(check Check, l lateness, format string, args ...any) {
 	failure := Failure{Check: check, Text: fmt.Sprintf(format, args...), Waived: c.options.SafetyOnly}
+	standing := Broken
 	if c.options.Timely {
 		stalled := c.stalledFor(l)
 		failure.Waived = failure.Waived && stallWeight*stalled >= l.excess
-		failure.Text += fmt.Sprintf("; the machine kept the threads concerned waiting for %s in all", millis(stalled))
+		failure.Text += fmt.Sprintf("; the machine stalled for %s around then", millis(stalled))
+		if failure.Waived {
+			standing, c.report.MachineStalled = Excused, true
+		}
 	}
-	c.report.add(failure, Broken)
+	c.report.add(failure, standing)
 }
 
 // stalledFor errs towards the machine. It adds up all the threads of the nodes concerned and of the

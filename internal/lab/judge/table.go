@@ -39,6 +39,9 @@ func (r *Report) Table() string {
 	}
 	r.writeExcuses(&b)
 	r.writeFailures(&b)
+	if r.MachineStalled && r.Passed() {
+		b.WriteString("this machine stalled during the run, so it could not judge the times; for those, use one with idle cores\n")
+	}
 	fmt.Fprintf(&b, "%s %s: %s, %s, %s; seed %d\n",
 		strings.ToUpper(r.Verdict), r.Scenario, r.labelled(show.Count(len(r.Moves), "move")), show.Count(r.Endpoints, "endpoint"), show.Count(r.Routes, "route"), r.Seed)
 

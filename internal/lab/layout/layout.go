@@ -42,7 +42,8 @@ type Config struct {
 	Record         string             // where a run writes its record; empty for a lab that only stays up
 	IsolatedGuests bool               // see linux.Image
 	TinyGuests     bool               // see linux.BuildTiny
-	WatchDelays    bool               // see package delays
+	WatchDelays    bool               // see delays.Watch
+	WatchCores     bool               // see delays.WatchCores
 	AgentFlags     []string           // beyond those that the scenario asks for
 
 	// Launchers has, by rack, a program that runs its arguments in its own place, as env does. The

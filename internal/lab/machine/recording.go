@@ -26,7 +26,7 @@ func (m *Local) BeginRecording(ctx context.Context, vms []fleet.VM, listener Lis
 	}
 	go m.acceptAgents(listener)
 	go m.watchDomains(ctx)
-	if m.layout.WatchDelays {
+	if m.layout.WatchDelays || m.layout.WatchCores {
 		m.watchDelays(ctx)
 	}
 	return m.probePaths(ctx)
@@ -45,7 +45,12 @@ func (m *Local) watchDelays(ctx context.Context) {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
-	watching.Go(func() { delays.Watch(ctx, nodeOf, func(d record.Delay) { m.log.Add(record.Entry{Delay: &d}) }) })
+	found := func(d record.Delay) { m.log.Add(record.Entry{Delay: &d}) }
+	if m.layout.WatchCores {
+		watching.Go(func() { delays.WatchCores(ctx, found) })
+	} else {
+		watching.Go(func() { delays.Watch(ctx, nodeOf, found) })
+	}
 	m.stopWatchingDelays = func() { stop(); watching.Wait() }
 }
 
