@@ -29,7 +29,5 @@ contents:
   - {src: deploy/dashboard.json, dst: /usr/share/ferry/dashboard.json}
   - {src: deploy/examples/move-hook, dst: /usr/share/ferry/examples/move-hook, file_info: {mode: 0755}}
   - {src: scenarios/*.yaml, dst: /usr/share/ferry/scenarios/}
-  - {src: docs, dst: /usr/share/doc/ferry/docs, type: tree}
-  - {src: README.md, dst: /usr/share/doc/ferry/README.md}
-  - {src: CHANGELOG.md, dst: /usr/share/doc/ferry/CHANGELOG.md}
+  - {src: "${STAGE}/doc", dst: /usr/share/doc/ferry, type: tree, expand: true}
   - {src: LICENSE, dst: /usr/share/doc/ferry/copyright}

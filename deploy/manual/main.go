@@ -1,9 +1,11 @@
-// Manual writes a manual page for each of ferry's commands into the directory that it is given.
+// Manual writes the package's documents into the directory that it is given: a page for each of
+// ferry's commands into man, and the guides into doc. Run it at the top of the repository.
 package main
 
 import (
 	"log"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -18,7 +20,10 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: manual DIRECTORY")
 	}
-	dir := os.Args[1]
+	if err := writePages(os.DirFS("."), filepath.Join(os.Args[1], "doc")); err != nil {
+		log.Fatal(err)
+	}
+	dir := filepath.Join(os.Args[1], "man")
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		log.Fatal(err)
 	}
