@@ -459,7 +459,7 @@ These machines' network stalls by itself, but a plain probe explained only about
 
 On [hosts that are emulated](real-hosts.md), with systemd, KVM and NFS, three libvirt domains were drained and brought home ten times, with no ping lost and no byte wrong.
 
-Independent reviews of 4cce483 then found [68 groups of bugs](README.md#bugs), among them lost VMs, lost writes and second copies. [The README](../README.md#known-issues) lists those that are
+Independent reviews of 4cce483 then found [68 groups of bugs](README.md#bugs), among them lost VMs, lost writes and second copies. [The README](../docs/known-issues.md) lists those that are
 still open, and [the audit's results](audit-results.md) say which promises have been checked since. [The long checks were run again](later-long-checks.md) at 47fa017a. **Twelve of the simulation's 10,000 runs failed,** which showed three bugs and two wrong rules, all since fixed. The first 1,000 runs then passed; the rest were not repeated.
 A soak of 5,168 moves under 665 faults found no second copy or wrong memory, and **two of its 37 rounds failed** on lost replies.
 

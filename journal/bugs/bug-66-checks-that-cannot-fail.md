@@ -14,7 +14,7 @@ The judge waives a late route, a long silence or a missed deadline only if the w
 The sum errs far towards the machine, so that the check cannot fail by chance. On four cores of a machine with a load of 120, a small idle lab's threads waited about a second in each second, and those of a lab of 500 endpoints over 20 s.
 **So the check is only as strict as the machine is quiet.** On a busy one it catches a hang, and not 20 ms too many. `--judge all`, on a quiet machine, is still the measure.
 Tests whose subject is safety, and the soak, still judge only that. So does `TestRoutesGetThroughAVeryThinLink`: one route fills its link for almost 500 ms, which is the edge of the promise's exception.
-[Bug 56's tests](../README.md#bugs) hold such a link to its pace. Since their fix, one run at a load of 200 had 3 late moves of 24.
+[Bug 56's tests](README.md) hold such a link to its pace. Since their fix, one run at a load of 200 had 3 late moves of 24.
 
 **The loosened checks.** Somebody who wrote none of them has gone through them.
 
@@ -23,7 +23,7 @@ Tests whose subject is safety, and the soak, still judge only that. So does `Tes
 | cc3103b | `max_silence` in `spare_test.go`, from 5 s to 30 s | Undone for the stand-ins. With 5 s, the real guest's drain was rightly refused on a slow machine, before the fault, so it keeps 30 s and says why. The second attempt is now checked however many follow. |
 | 43b1539 | Any earlier fault excused a missing comparison, if the VM moved on | Narrowed, with a test. The fault must be a cut, or strike the source, a controller or the store, and must not have ended more than 20 s before the move. |
 | 75eed54 | `prepared-two-racks` accepts any outcome of its preparations | Narrowed. Its test fails if one is refused or fails. That a drain may take one over is right. The same commit's looser count of bytes had been undone already. |
-| 7fb2b70, ba7fd8e | The exploration stepped around a defect | Not acceptable in itself. The defect is part of [bug 34](../README.md#bugs), and the step goes with it. |
+| 7fb2b70, ba7fd8e | The exploration stepped around a defect | Not acceptable in itself. The defect is part of [bug 34](README.md), and the step goes with it. |
 | 631a69b | The deep search leaves out restores | Kept, for want of memory. It is a real gap: other searches have a restore with two faults, or with a liar and a retry, and none has all of them. |
 | ff3f826 | The simulation demands a move only if every VM could be a large one | Kept. The old rule was wrong: one packing that fits does not show that moves already begun leave room. Progress in a nearly full fleet is left to the planner's own tests. |
 | 0801f0b, 0c647e6 | It skips two rules about outcomes after a jump of the clock, or a change of a host's settings, and a cordon's across a restore | Kept. Each rule compares times or sets of hosts that the event has changed. The first two are wider than need be, since they last for the rest of that run. Other runs check both rules. |
