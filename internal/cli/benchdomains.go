@@ -42,8 +42,8 @@ func benchDomainsCommand() *cobra.Command {
 		Short: "Compare Ferry with virsh migrate, on a domain that runs real programs",
 		Long: `Boot one of the guests of "ferry bench guests" as libvirt's domain: pg (the
 default), jvm, quiet or redis. Each run moves it with Ferry, then with Ferry after a
-preparation, and then with virsh migrate --live --tls --parallel. A client asks the
-guest every 2ms. Report each move's time, its silence and the requests that it lost.
+preparation, and then with virsh migrate --live --tls --parallel and zstd. A client asks
+the guest every 2ms. Report each move's time, its silence and the requests that it lost.
 
 It takes root, 5GB of disk and about ten minutes, and 2 cores, 1GiB of memory and
 2GB of disk more for each run.`,
@@ -57,6 +57,9 @@ It takes root, 5GB of disk and about ten minutes, and 2 cores, 1GiB of memory an
 	cmd.Flags().Var(rateValue(&run.Link), "link", "the rate of the link between the hosts")
 	cmd.Flags().DurationVar(&run.Age, "age", 20*time.Second, "how long the guest works before each move, and how long a prepared copy waits")
 	cmd.Flags().DurationVar(&run.Downtime, "downtime", 20*time.Millisecond, "what virsh migrate-setmaxdowntime is given; QEMU's own default is 300ms")
+	// --uncompressed is off because Ferry compresses, and so must its rival. Turn it on for a link that is faster than
+	// zstd, or a libvirt that lacks it. See journal/bugs/bug-1222-an-uncompressed-rival.md.
+	cmd.Flags().BoolVar(&run.Uncompressed, "uncompressed", false, "give virsh no compression, although Ferry has it")
 	// For why --json is off, and when to use it, see the same flag in operator.go.
 	cmd.Flags().BoolVar(&run.JSON, "json", false, "print each move as a line of JSON")
 	cmd.RunE = func(cmd *cobra.Command, chosen []string) error {
@@ -69,6 +72,9 @@ It takes root, 5GB of disk and about ten minutes, and 2 cores, 1GiB of memory an
 		}
 		if err := libvirtd.Check(); err != nil {
 			return badInput(err)
+		}
+		if err := libvirtd.CheckZstd(); err != nil && !run.Uncompressed {
+			return badInput(fmt.Errorf("%w\n  try: a newer libvirt; or --uncompressed, which favours Ferry", err))
 		}
 		return benchWithGuests(cmd, guestbench.DomainsVerb, run)
 	}

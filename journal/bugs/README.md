@@ -513,3 +513,4 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
 | [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
 | [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
+| [Bug 1222: only Ferry had compression in the comparison with virsh](bug-1222-an-uncompressed-rival.md) | Fixed. |

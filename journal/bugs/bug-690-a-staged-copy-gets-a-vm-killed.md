@@ -41,3 +41,8 @@ Two processes for each staged copy or spare, and ballast of a 32nd of its size, 
 
 `oom.TestAHostThatRunsOutOfMemoryLosesOnlyTheCopy` uses the real OOM killer. It fails if the guard frees nothing, but passed 10 times of 10 when the bait did not stop at its exit, so it does not show that the stop is needed.
 `outofmemory_test.go` in `internal/agent`, and `TestAStagedDomainGivesWayWhenItsHostRunsOutOfMemory`, cover the agent's part.
+
+## An option that was not tried
+
+An `oom_score_adj` of -999 for every running hypervisor would have the kernel choose it last. The test machine does not let even root lower a score, so the change could not be tested, and was not made.
+It would also have the kernel end libvirtd and the host's other daemons before any VM, which an operator should choose.

@@ -50,6 +50,9 @@ type DomainsConfig struct {
 
 	Age      time.Duration // for which a guest works before each move, or from its preparation until its drain
 	Downtime time.Duration // that virsh may plan for
+
+	// Uncompressed denies virsh zstd, although Ferry compresses.
+	Uncompressed bool
 }
 
 // Roles names the guests.
@@ -117,6 +120,9 @@ func (c *comparison) bootDomains(ctx context.Context, dir string) (domains []fle
 		return nil, err
 	}
 	c.virshFlags = append(c.virshFlags, "--auto-converge", "--parallel", "--parallel-connections", parallelStreams)
+	if !c.config.Uncompressed {
+		c.virshFlags = append(c.virshFlags, libvirtd.ZstdFlags...)
+	}
 	model := specs[slices.Index(Roles(), c.config.Role)]
 	for i := range byte(c.config.Runs) {
 		spec := model

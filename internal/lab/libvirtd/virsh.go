@@ -1,6 +1,7 @@
 package libvirtd
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -13,6 +14,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -28,6 +30,18 @@ const (
 	tlsDir  = sandbox.RunDir + "/libvirt-tls"
 	tlsName = "lab"
 )
+
+// ZstdFlags have a migration with --parallel compress its pages.
+var ZstdFlags = []string{"--compressed", "--comp-methods", "zstd", "--comp-zstd-level", "1"}
+
+// CheckZstd fails unless virsh knows ZstdFlags.
+func CheckZstd() error {
+	help, err := exec.Command("virsh", "help", "migrate").Output()
+	if err == nil && !bytes.Contains(help, []byte("--comp-zstd-level")) {
+		return errors.New("this virsh cannot migrate with zstd, which takes libvirt 9.4")
+	}
+	return err
+}
 
 // Migrate moves a domain with `virsh migrate --live`, to the daemon of the host with that address.
 func (d Daemon) Migrate(ctx context.Context, domain string, to Daemon, at netip.Addr, flags ...string) error {

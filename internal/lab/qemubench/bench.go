@@ -45,6 +45,7 @@ type Tuning struct {
 	AutoConverge  bool
 	Multifd       bool
 	TLS           bool // with Ferry's cipher, AES-128-GCM
+	Zstd          bool // with Multifd
 	InTurn        bool // one guest at a time, and not all at once
 }
 
@@ -55,12 +56,14 @@ var (
 		{DowntimeLimit: 5, AutoConverge: true},
 		{DowntimeLimit: 5, AutoConverge: true, Multifd: true},
 		{DowntimeLimit: 5, AutoConverge: true, Multifd: true, TLS: true},
+		{DowntimeLimit: 5, AutoConverge: true, Multifd: true, TLS: true, Zstd: true},
 	}
 	forTiny = []Tuning{
 		{TLS: true},
 		{DowntimeLimit: 1},
 		{DowntimeLimit: 1, TLS: true},
 		{DowntimeLimit: 1, Multifd: true, TLS: true},
+		{DowntimeLimit: 1, Multifd: true, TLS: true, Zstd: true},
 	}
 	together = []Tuning{
 		{},
@@ -85,6 +88,13 @@ const multifdChannels = 4
 
 func (t Tuning) downtimeLimit() int { return cmp.Or(t.DowntimeLimit, 300) }
 
+func (t Tuning) compression() string {
+	if t.Zstd {
+		return "zstd"
+	}
+	return "none"
+}
+
 // words returns those that follow a contender's name, each after a space.
 func (t Tuning) words() (s string) {
 	if t.DowntimeLimit > 0 {
@@ -98,6 +108,9 @@ func (t Tuning) words() (s string) {
 	}
 	if t.TLS {
 		s += " tls"
+	}
+	if t.Zstd {
+		s += " zstd"
 	}
 	if t.InTurn {
 		s += " in-turn"

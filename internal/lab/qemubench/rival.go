@@ -174,6 +174,7 @@ func (g *guest) start(h *host, tuning Tuning, more ...string) (process, error) {
 		}}},
 		qemu.Command{Name: "migrate-set-parameters", Arguments: qemu.Object{
 			"downtime-limit": tuning.downtimeLimit(), "max-bandwidth": 1 << 40, "multifd-channels": multifdChannels, "tls-creds": credentials,
+			"multifd-compression": tuning.compression(),
 		}},
 	)
 }
