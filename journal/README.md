@@ -98,6 +98,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |
 | [Labels](labels.md) | One document has the hosts' labels, and boots choose a host by the planner's rules. |
 | [Stuck VMs](stuck-vms.md) | A restart is planned as a move of one page, and carried out as a goal that holds its room. |
+| [One queue for the copies of local disks](disk-queue.md) | A restart takes its place before its VM is shut down, and interrupts the copies of stopped VMs. |
 
 ## Operating the fleet
 

@@ -18,6 +18,7 @@ const module = "github.com/tallowmere/ferry/"
 // that a test can put any story to them.
 var pure = []string{
 	"internal/controller/audit",
+	"internal/controller/diskqueue",
 	"internal/controller/jobs/attempt",
 	"internal/controller/jobs/health",
 	"internal/controller/jobs/job",

@@ -76,7 +76,7 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 			obstacle = nil
 		}
 		answer.Visible, answer.Local = visible, len(set.Files) > 0
-		answer.LocalBytes = int64(set.Allocated())
+		answer.LocalBytes, answer.ReadOnlyBytes = int64(set.Allocated()), int64(set.ReadOnlyAllocated())
 		answer.UsedByOthers = visible && answer.Local && disk.IsUsedByOthers(record.VM.Guest.Disk, a.self)
 		if obstacle != nil {
 			answer.Obstacle = obstacle.Error()

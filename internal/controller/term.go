@@ -142,6 +142,7 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 		t.Jobs.InheritRefusals(c.lastRunner)
 	}
 	c.lastRunner, t.Jobs.Restart, t.Jobs.Arrived = t.Jobs, t.Restart, t.SaveArrival
+	t.Jobs.SizeToCopy = t.Disks.SizeToCopy
 	if err := t.ResumeRollouts(); err != nil {
 		return err
 	}

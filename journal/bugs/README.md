@@ -424,7 +424,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 886: a plain drain counts on copies that break a spread](bug-886-copies-that-break-a-spread.md) | Fixed. |
 | [Bug 887: a passing fault of its source gets a VM restarted](bug-887-a-restart-for-a-passing-fault.md) | Fixed. |
 | [Bug 888: admission ignores the limit of a memory cgroup](bug-888-a-cgroups-limit.md) | Fixed. |
-| [Bug 889: a restart's copy ignores its cap, and tries only one host](bug-889-a-restarts-copy.md) | The cap is open. |
+| [Bug 889: a restart's copy ignores its cap, and tries only one host](bug-889-a-restarts-copy.md) | Fixed. |
 | [Bug 890: last week's id passes for a new preparation or return](bug-890-last-weeks-id.md) | Fixed. |
 | [Bug 891: a later drain takes the room of a restart that is waiting](bug-891-a-wait-loses-its-room.md) | Fixed. |
 | [Bug 892: a drain that may restart its VM is refused beside an empty host](bug-892-no-room-beside-an-empty-host.md) | Fixed. |
@@ -507,6 +507,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
 | [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
 | [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
+| [Bug 1210: a drain shuts VMs down, and only then queues for their disks](bug-1210-off-while-it-queues.md) | Fixed. |
 | [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
 | [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
 | [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |

@@ -1039,6 +1039,8 @@ type ShowDisksResponse struct {
 	UsedByOthers bool `protobuf:"varint,5,opt,name=used_by_others,json=usedByOthers,proto3" json:"used_by_others,omitempty"`
 	// The size of the local disks, without their holes.
 	LocalBytes int64 `protobuf:"varint,20,opt,name=local_bytes,json=localBytes,proto3" json:"local_bytes,omitempty"`
+	// The part of that which the VM only reads, such as base images.
+	ReadOnlyBytes int64 `protobuf:"varint,21,opt,name=read_only_bytes,json=readOnlyBytes,proto3" json:"read_only_bytes,omitempty"`
 	// Why the disks cannot move, or were not found.
 	Obstacle string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// As in an OfferDisksResponse, but without a domain's passwords and firmware state.
@@ -1112,6 +1114,13 @@ func (x *ShowDisksResponse) GetUsedByOthers() bool {
 func (x *ShowDisksResponse) GetLocalBytes() int64 {
 	if x != nil {
 		return x.LocalBytes
+	}
+	return 0
+}
+
+func (x *ShowDisksResponse) GetReadOnlyBytes() int64 {
+	if x != nil {
+		return x.ReadOnlyBytes
 	}
 	return 0
 }
@@ -6966,14 +6975,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x18\n" +
-	"\aoffered\x18\x05 \x01(\fR\aoffered\"\xde\x02\n" +
+	"\aoffered\x18\x05 \x01(\fR\aoffered\"\x98\x03\n" +
 	"\x11ShowDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x18\n" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
 	"\x05local\x18\x03 \x01(\bR\x05local\x12$\n" +
 	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x121\n" +
 	"\vlocal_bytes\x18\x14 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\n" +
-	"localBytes\x12%\n" +
+	"localBytes\x128\n" +
+	"\x0fread_only_bytes\x18\x15 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\rreadOnlyBytes\x12%\n" +
 	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\x12\x1b\n" +
 	"\x03set\x18\x06 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x10R\x03set\x12#\n" +
 	"\arefusal\x18\a \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\arefusal\x12&\n" +

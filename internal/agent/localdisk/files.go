@@ -119,6 +119,16 @@ func (s Set) Allocated() (total fleet.Bytes) {
 	return total
 }
 
+// ReadOnlyAllocated is the part of Allocated that the VM only reads.
+func (s Set) ReadOnlyAllocated() (total fleet.Bytes) {
+	for _, f := range s.Files {
+		if f.ReadOnly {
+			total += f.Allocated
+		}
+	}
+	return total
+}
+
 // roomToGrow is how much longer the files could be in all, and still fit in one copy.
 func (s Set) roomToGrow() fleet.Bytes {
 	room := pages.MaxBlocksSize

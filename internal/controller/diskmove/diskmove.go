@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -44,7 +43,6 @@ type Mover struct {
 
 	census census
 	busy   sync.Map // by VM: the *work on its disks
-	drives sync.Map // by host: a channel that is full while the host copies a disk
 
 	heldBack sync.Map // by domain: the last refusal of CheckMayConfirm
 }
@@ -94,7 +92,11 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms jobs
 	if vm.DisksID() == "" {
 		return m.Give(ctx, vm, to)
 	}
-	ctx, end, err := m.begin(ctx, vm.Name, nil)
+	var interruption error
+	if terms.Urgent {
+		interruption = errors.New("the VM is being restarted")
+	}
+	ctx, end, err := m.begin(ctx, vm.Name, interruption)
 	if err != nil {
 		return err
 	}
@@ -165,14 +167,28 @@ func asMustStay(err error) error {
 	return err
 }
 
-// MustCopy reports whether the VM has local disks that another host lacks.
-func (m *Mover) MustCopy(ctx context.Context, vm fleet.VM, to string) bool {
+// SizeToCopy is a jobs.DiskSizer. The size is zero only if nothing has to be copied.
+func (m *Mover) SizeToCopy(ctx context.Context, vm fleet.VM, to string) (job.DiskSize, error) {
 	if vm.DisksID() == "" {
-		return false
+		return job.DiskSize{}, nil
 	}
-	here, _ := m.inspect(ctx, vm, vm.Host) // a host that cannot say makes its own check at the boot
-	there, _ := m.inspect(ctx, vm, to)
-	return here.GetLocal() && !sharesDisk(here, there)
+	here, err := m.inspect(ctx, vm, vm.Host)
+	if !here.GetLocal() {
+		return job.DiskSize{}, err
+	}
+	there, _ := m.inspect(ctx, vm, to) // a host that cannot say is offered the disks, and refuses them if need be
+	if sharesDisk(here, there) {
+		return job.DiskSize{}, nil
+	}
+	size := jobs.DiskSizeOf(here)
+	size.All = max(size.All, 1) // even an empty disk has to follow
+	return size, nil
+}
+
+// MustCopy reports whether the VM is known to have local disks that another host lacks.
+func (m *Mover) MustCopy(ctx context.Context, vm fleet.VM, to string) bool {
+	size, _ := m.SizeToCopy(ctx, vm, to) // a host that cannot say makes its own check at the boot
+	return size.All > 0
 }
 
 // sharesDisk reports whether the other host sees the owner's own disk. It is false if that host has
@@ -205,30 +221,35 @@ func (m *Mover) isOff(name string) bool {
 
 var errCopyFailed = errors.New("the copy of its disks failed")
 
-func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) (err error) {
-	for _, host := range slices.Sorted(slices.Values([]string{vm.Host, to})) {
-		drive, _ := m.drives.LoadOrStore(host, make(chan struct{}, 1))
-		select {
-		case drive.(chan struct{}) <- struct{}{}:
-			defer func() { <-drive.(chan struct{}) }()
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	source, _ := m.Fleet.Host(vm.Host)
-	destination, _ := m.Fleet.Host(to)
-	rate := job.StoppedLinkShare * min(source.Link, destination.Link)
-	if terms.Book != nil {
-		if rate, err = terms.Book(rate); err != nil {
+// move copies the VM's disks in as many turns as that takes, and then gives the VM to the host.
+func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+	defer terms.Turns.Leave()
+	for failures := 0; ; {
+		turn, rate, err := terms.Turns.Await(ctx)
+		if err != nil {
 			return err
 		}
-	}
-	for range attempts {
-		if err = m.attempt(ctx, vm, to, rate, terms.Copying); !errors.Is(err, errCopyFailed) || !wait.For(ctx, retryInterval) {
+		err = m.attempt(turn, vm, to, rate, terms.Copying)
+		yielded := errors.Is(context.Cause(turn), jobs.ErrYield)
+		switch {
+		case err == nil, !yielded && !errors.Is(err, errCopyFailed):
+			return err
+		case !yielded:
+			if failures++; failures == attempts {
+				return fmt.Errorf("%w: %w", jobs.ErrUnfitHost, err)
+			}
+		}
+		if !wait.For(ctx, retryInterval) { // the hosts end their sessions meanwhile
 			return err
 		}
+		// The source may have let go of its disks just as the attempt was cut short.
+		if err := m.settle(ctx, disks{vm.Name, vm.DisksID()}, vm.Host); err != nil {
+			slog.Debug("the move of a local disk cannot end yet", "vm", vm.Name, "host", vm.Host, "error", err)
+		}
+		if now, _ := m.Fleet.VM(vm.Name); now.Host == to && now.DisksID() == vm.DisksID() {
+			return nil
+		}
 	}
-	return fmt.Errorf("%w: %w", jobs.ErrUnfitHost, err)
 }
 
 func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.Rate, copying func(fleet.Bytes)) error {
@@ -248,7 +269,9 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	if err != nil {
 		return asRefusal(err, jobs.ErrUnfitHost, to)
 	}
-	copying(fleet.Bytes(offer.Size))
+	if copying != nil {
+		copying(fleet.Bytes(offer.Size))
+	}
 	sent, err := m.send(ctx, vm, move, to, rate)
 	if err != nil {
 		err = asRefusal(err, errCopyFailed, vm.Host)

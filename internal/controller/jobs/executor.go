@@ -85,6 +85,8 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		r.startOnce("edit hosts", func() { r.editHosts(a.Edits) })
 	case job.Reassign:
 		r.startOnce("reassign "+a.VM.Name, func() { r.reassignStopped(a) })
+	case job.MeasureDisks:
+		r.startOnce("measure "+a.VM.Name, func() { r.measureDisks(a) })
 	case job.Restart:
 		r.restart(a)
 	case job.SaveTask:

@@ -23,8 +23,18 @@ import (
 // restart out, and calls ended before it gives that room up.
 type Restarter func(job.Restart) (run func(ended func(wasShutDown bool, err error)))
 
-// diskCopyShare is the part of a host's link at which a restart expects its local disks to be copied. It is a guess.
-const diskCopyShare = 0.5
+// A DiskSizer says how much of a VM's local disks another host lacks.
+type DiskSizer func(ctx context.Context, vm fleet.VM, to string) (job.DiskSize, error)
+
+func (r *Runner) measureDisks(a job.MeasureDisks) {
+	size, err := r.SizeToCopy(r.term, a.VM, a.To)
+	var failure string
+	if err != nil {
+		failure = "the VM's local disks could not be measured: " + outcome.MessageOf(err)
+		defer wait.For(r.term, surveyInterval) // the next turn will ask again
+	}
+	r.update(func(s *job.State, _ time.Time) { s.NoteDiskSize(a, size, failure) })
+}
 
 func (r *Runner) restart(a job.Restart) {
 	run := r.Restart(a)
@@ -72,7 +82,7 @@ func (r *Runner) checkRestarts(pending *job.Admission, step job.Step) job.Step {
 			default:
 				obstacle = answer.Msg.Obstacles[o.Task.VM.Name]
 			}
-			if vm, _ := r.fleet.VM(o.Task.VM.Name); obstacle == "" && o.Task.DiskCopy > 0 {
+			if vm, _ := r.fleet.VM(o.Task.VM.Name); obstacle == "" && o.Task.DiskSize.All > 0 {
 				if err := CheckDisksCouldFollow(ctx, r.reassign, vm, host); err != nil {
 					obstacle = err.Error()
 				}
@@ -99,6 +109,11 @@ func CheckDisksCouldFollow(ctx context.Context, reassign Reassigner, vm fleet.VM
 	return fmt.Errorf("its local disks could not follow: %s", reason)
 }
 
+// DiskSizeOf returns the size of the local disks that a host has shown.
+func DiskSizeOf(shown *agentv1.ShowDisksResponse) job.DiskSize {
+	return job.DiskSize{All: fleet.Bytes(shown.GetLocalBytes()), ReadOnly: fleet.Bytes(shown.GetReadOnlyBytes())}
+}
+
 // askSource finds out what a restart has to take along.
 func (r *Runner) askSource(ctx context.Context, t *job.Task) {
 	agent, name := r.fleet.AgentOf(t.From), t.VM.Name
@@ -106,8 +121,7 @@ func (r *Runner) askSource(ctx context.Context, t *job.Task) {
 		return
 	}
 	if disks, err := agent.ShowDisks(ctx, connect.NewRequest(&agentv1.ShowDisksRequest{Vm: name, Id: t.VM.DisksID(), Inspect: true})); err == nil && !disks.Msg.UsedByOthers {
-		host, _ := r.fleet.Host(t.From)
-		t.DiskCopy = (diskCopyShare * max(host.Link, fleet.Mbit)).Time(fleet.Bytes(disks.Msg.LocalBytes))
+		t.DiskSize = DiskSizeOf(disks.Msg)
 	}
 	if t.VM.Hypervisor != fleet.Libvirt {
 		if needs, err := agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Vms: []string{name}})); err == nil {
@@ -126,7 +140,7 @@ func (r *Runner) askSource(ctx context.Context, t *job.Task) {
 	default:
 		t.Needs, obstacle = shown.Msg.Definition.Packed, shown.Msg.Definition.Obstacle
 		if shown.Msg.Definition.LocalDisks {
-			t.DiskCopy = max(t.DiskCopy, time.Millisecond) // even if they are empty, or cannot be copied
+			t.DiskSize.All = max(t.DiskSize.All, 1) // even if they are empty, or cannot be copied
 		}
 	}
 	if obstacle != "" {

@@ -45,7 +45,9 @@ var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this cont
 
 // A Runner runs the jobs of one term of leadership. It is safe for concurrent use.
 type Runner struct {
-	Restart Restarter // set it before Run
+	// Set these before Run.
+	Restart    Restarter
+	SizeToCopy DiskSizer
 
 	// Arrived, unless it is nil, is called with the record of each VM that has moved, before that is reported.
 	Arrived func(context.Context, fleet.VM)
@@ -93,11 +95,11 @@ type Reassigner func(ctx context.Context, vm fleet.VM, to string, terms Terms) e
 
 // Terms are what a job asks of a Reassigner.
 type Terms struct {
-	DryRun  bool              // only fail as the reassignment would
-	Copying func(fleet.Bytes) // is called as the copy of local disks begins
+	DryRun bool // only fail as the reassignment would
 
-	// Book, if set, waits until a copy that could use some rate may begin, and returns the rate that it may use.
-	Book func(want fleet.Rate) (fleet.Rate, error)
+	Turns   Turns             // of the copy of local disks, if there is to be one
+	Copying func(fleet.Bytes) // unless it is nil, is called as that copy begins
+	Urgent  bool              // the VM is being restarted, so other work on its disks is interrupted
 }
 
 // Checkpoints see to it that the store forgets no move unnoticed.

@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,20 +24,15 @@ var (
 	ErrNoLocalDisks = errors.New("the domain is shut off, and has no local disks")
 )
 
-// errHeld is why a job keeps a copy from beginning, or stops it. The job's next turn decides what follows.
-var errHeld = errors.New("the job has ended, is paused, or has a new cap")
-
 func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
-	ctx, stop := context.WithCancelCause(r.term)
-	defer stop(nil)
 	copied := false
 	defer r.update(func(*job.State, time.Time) {
-		if a.Job.EndCopy(a.VM.Name); copied {
+		if copied {
 			a.Job.NoteLocalDisks(a.VM.Name, "")
 		}
 	})
-	return r.reassign(ctx, a.VM, a.To, Terms{
-		Book: func(want fleet.Rate) (fleet.Rate, error) { return r.bookCopy(ctx, stop, a, want) },
+	return r.reassign(r.term, a.VM, a.To, Terms{
+		Turns: r.turnsOf(a.Job, a.VM, a.To),
 		Copying: func(size fleet.Bytes) {
 			copied = true
 			r.update(func(*job.State, time.Time) {
@@ -46,31 +40,6 @@ func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
 			})
 		},
 	})
-}
-
-// bookCopy is a Terms.Book. It then calls stop once the job no longer allows the copy.
-func (r *Runner) bookCopy(ctx context.Context, stop context.CancelCauseFunc, a job.Reassign, want fleet.Rate) (rate fleet.Rate, err error) {
-	for {
-		held, booked := false, false
-		r.with(func(*job.State, time.Time) {
-			if held = !a.Job.MayBeginCopies(); !held {
-				rate, booked = a.Job.BookCopy(a.VM.Name, want)
-			}
-		})
-		if booked {
-			break
-		}
-		if held || !wait.For(ctx, tick) {
-			return 0, errHeld
-		}
-	}
-	r.work.Go(func() {
-		defer stop(errHeld)
-		for allowed := true; allowed && wait.For(ctx, tick); {
-			r.with(func(*job.State, time.Time) { allowed = a.Job.AllowsCopy(a.VM.Name) })
-		}
-	})
-	return rate, nil
 }
 
 func (r *Runner) reassignStopped(a job.Reassign) {

@@ -193,15 +193,16 @@ func (d *Driver) Resume(background *sync.WaitGroup) error {
 		}
 		release := hold(goal.VM)
 		d.Fleet.ReserveGrowth(goal.VM, goal.Growth)
+		var endRestart func()
 		if p.told = goal.Job != ""; p.told { // its window may have closed, so only its job may press the power button again
-			d.Fleet.ReserveForRestart(goal.VM, goal.Reserved)
+			endRestart = d.resumeRestart(goal)
 		}
 		background.Go(func() {
 			err := d.pursue(d.Ctx, p)
 			d.setGrowth(p, lifecycle.Growth{})
 			if release(); goal.Job != "" {
 				err = d.reportRestart(p, err)
-				d.Fleet.EndRestart(goal.VM)
+				endRestart()
 			}
 			if err != nil && d.Ctx.Err() == nil {
 				slog.Warn("cannot finish a command that an earlier leader began", "vm", goal.VM, "goal", string(document.Value), "error", outcome.MessageOf(err))

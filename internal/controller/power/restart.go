@@ -38,6 +38,19 @@ func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err er
 	}
 }
 
+// resumeRestart reserves again what an earlier leader had reserved for a restart.
+func (d *Driver) resumeRestart(goal lifecycle.Goal) (end func()) {
+	d.Fleet.ReserveForRestart(goal.VM, goal.Reserved)
+	releasePlace := func() {}
+	if vm, _ := d.Fleet.VM(goal.VM); vm.Host == goal.From && vm.DisksID() != "" {
+		releasePlace = d.Jobs.ResumeRestart(goal.Job, vm, goal.Reserved)
+	}
+	return func() {
+		releasePlace()
+		d.Fleet.EndRestart(goal.VM)
+	}
+}
+
 // checkPolicyAllows goes by the ledger's policy, and must follow ReserveForRestart. A change of the
 // policy looks for that reservation after its write, so one of the two always sees the other.
 func (d *Driver) checkPolicyAllows(r job.Restart) error {
@@ -113,7 +126,9 @@ func (d *Driver) wouldRunWithItsDisks(ctx context.Context, host string, p *pursu
 }
 
 func (d *Driver) carryDisksTo(ctx context.Context, p *pursuit, host string) error {
-	if p.offeredDisks = append(p.offeredDisks, host); !d.Disks.MustCopy(ctx, p.vm.VM, host) {
+	p.offeredDisks = append(p.offeredDisks, host)
+	size, _ := d.Disks.SizeToCopy(ctx, p.vm.VM, host) // a host that cannot say makes its own check at the boot
+	if size.All == 0 {
 		return nil
 	}
 	if err := d.checkDisksWereKept(ctx, p); err != nil {
@@ -122,7 +137,8 @@ func (d *Driver) carryDisksTo(ctx context.Context, p *pursuit, host string) erro
 	defer p.allowForGrace()
 	p.goal.Reserved = host
 	d.Fleet.ReserveForRestart(p.vm.Name, host)
-	if err := d.Disks.Reassign(ctx, p.vm.VM, host, jobs.Terms{Copying: func(fleet.Bytes) {}}); err != nil {
+	terms := jobs.Terms{Urgent: true, Turns: d.Jobs.TurnsOfRestart(p.goal.Job, p.vm.VM, host, size)}
+	if err := d.Disks.Reassign(ctx, p.vm.VM, host, terms); err != nil {
 		return err
 	}
 	return d.observe(ctx, p)

@@ -40,13 +40,13 @@ func newLiveOption(task *Task, host string, hosts plan.Fleet) liveOption {
 
 // awaitAbsentHosts holds the restarts that an admission has planned for want of a silent host, if there is time to
 // wait. They keep their room. The job's record shows them as live moves, so that the next leader waits too.
-func (a *Admission) awaitAbsentHosts(now time.Time) {
+func (a *Admission) awaitAbsentHosts(hosts plan.Fleet, now time.Time) {
 	j := a.draft
 	left := j.AnswerBy().Sub(latest(j.Opens, now))
 	for _, task := range j.Tasks {
 		live, found := a.liveOptions[task]
 		switch {
-		case !found || task.Over() || left < stuckAfter+2*task.timeForRestarts():
+		case !found || task.Over() || left < stuckAfter+2*task.timeForRestarts(hosts):
 		case j.Order.DryRun || j.Ahead:
 			task.Stuck += fmt.Sprintf("; it first waits for %s, which does not answer, and could take it live", live.hosts[0])
 		default:
@@ -65,12 +65,12 @@ func (s *State) reviewWaitForHosts(task *Task, t turn) {
 	case live == nil:
 		return
 	case slices.ContainsFunc(live.hosts, isBack):
-		task.Cold, task.restartPlan = false, restartPlan{DiskCopy: task.DiskCopy, stuckSince: live.since}
+		task.Cold, task.restartPlan = false, restartPlan{DiskSize: task.DiskSize, stuckSince: live.since}
 		task.To, task.Needs, task.Incompatible = "", live.needs, live.incompatible
 		task.SetProfile(live.profile)
 		s.mustRebook = true
 		s.PlaceAgain()
-	case task.hasWaitedEnough(live.since, t.now) || !slices.ContainsFunc(live.hosts, mayComeBack):
+	case task.hasWaitedEnough(live.since, t.now, t.view.Fleet) || !slices.ContainsFunc(live.hosts, mayComeBack):
 		task.awaited, task.Stuck = nil, live.stuck
 	default:
 		return
@@ -79,19 +79,19 @@ func (s *State) reviewWaitForHosts(task *Task, t turn) {
 }
 
 // staysStuck reports whether the VM has waited long enough for a host to which it can move live.
-func (t *Task) staysStuck(now time.Time) bool {
-	return !t.stuckSince.IsZero() && t.Blocked() && now.Sub(t.stuckSince) > stuckAfter && (t.stuckForAll || t.hasWaitedEnough(t.stuckSince, now))
+func (t *Task) staysStuck(now time.Time, hosts plan.Fleet) bool {
+	return !t.stuckSince.IsZero() && t.Blocked() && now.Sub(t.stuckSince) > stuckAfter && (t.stuckForAll || t.hasWaitedEnough(t.stuckSince, now, hosts))
 }
 
 // hasWaitedEnough is for a VM that some trouble, which may pass, has kept from moving live since then.
-func (t *Task) hasWaitedEnough(since, now time.Time) bool {
+func (t *Task) hasWaitedEnough(since, now time.Time, hosts plan.Fleet) bool {
 	waited, left := now.Sub(since), t.Parent.AnswerBy().Sub(now)
-	return waited > longestWaitToMoveLive || left < max(waited, 2*t.timeForRestarts())
+	return waited > longestWaitToMoveLive || left < max(waited, 2*t.timeForRestarts(hosts))
 }
 
 // timeForRestarts is what a wait must leave for the VM's restart, and for those of its spread group, which take turns.
-func (t *Task) timeForRestarts() time.Duration {
-	_, needs := t.graceWithin(0)
+func (t *Task) timeForRestarts(hosts plan.Fleet) time.Duration {
+	_, needs := t.graceWithin(0, hosts)
 	if !t.VM.MustSpread() {
 		return needs
 	}
@@ -99,7 +99,7 @@ func (t *Task) timeForRestarts() time.Duration {
 		if other == t || other.VM.Group != t.VM.Group || other.Over() {
 			continue
 		}
-		_, turn := other.graceWithin(0)
+		_, turn := other.graceWithin(0, hosts)
 		if other.VM.Hypervisor.Abilities().Machine {
 			turn += ferryv1.DefaultGrace - minGrace + fleet.LongestBoot
 		}
@@ -111,7 +111,7 @@ func (t *Task) timeForRestarts() time.Duration {
 // headsForRestart reports whether the VM is being restarted, or is in one of the waits that end in a restart.
 func (t *Task) headsForRestart() bool {
 	waits := !t.stuckSince.IsZero() && t.Blocked() || t.Setbacks >= maxSetbacks
-	return !t.Over() && (t.Reason == ferryv1.BeingRestarted || t.awaited != nil || waits && t.mayRestart())
+	return !t.Over() && (t.Reason == ferryv1.BeingRestarted || t.waitedForDisks || t.awaited != nil || waits && t.mayRestart())
 }
 
 // findStuckForAll places the moves as if every host answered, and no path had failed.

@@ -229,7 +229,7 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
-	a.showDisks()
+	a.showDisks(t)
 	if j.Pace > 0 {
 		j.Plan.RouteTime = durationpb.New(time.Duration(float64(time.Second) / j.Pace))
 	}
@@ -270,7 +270,7 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 	case j.Order.DryRun:
 		j.End(JobPlanned, now)
 	}
-	a.awaitAbsentHosts(now)
+	a.awaitAbsentHosts(t.view.Fleet, now)
 }
 
 func describeBlocker(b plan.Blocker) *ferryv1.Blocker {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"maps"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -14,6 +15,7 @@ type Forecast struct {
 	jobs  []*Job // of each move
 	asOf  time.Time
 
+	copies map[*Job]time.Duration // see timeForCopies
 	left   map[*Job]time.Duration // without the jobs of which no move can end
 	drains map[*Job]plan.Drain    // what each preparation's drain would take if it began now
 }
@@ -26,7 +28,7 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 	}
 	s.showHolds(v)
 	booked := s.booked(v)
-	f := Forecast{hosts: v.Fleet, moves: plan.Clone(Moves(booked)), asOf: now}
+	f := Forecast{hosts: v.Fleet, moves: plan.Clone(Moves(booked)), asOf: now, copies: s.timeForCopies(v, now)}
 	for _, t := range booked {
 		f.jobs = append(f.jobs, t.Parent)
 	}
@@ -38,7 +40,7 @@ func (f *Forecast) Moves() int { return len(f.moves) }
 
 // Simulate works the forecast out. It touches no job, so the caller need hold no lock.
 func (f *Forecast) Simulate() {
-	f.left = map[*Job]time.Duration{}
+	f.left = maps.Clone(f.copies)
 	ahead := map[*Job][]*plan.Transfer{}
 	for i, end := range plan.Simulate(f.hosts, f.moves) {
 		j := f.jobs[i]

@@ -59,11 +59,10 @@ type Job struct {
 	excluded     []string                   // hosts to which no VM may go
 	excludedAs   map[string]string          // see exclusions
 
-	refusedStopped map[string][]string   // by stopped VM, the hosts that have said that they could not run it
-	lastRefusal    map[string]string     // by stopped VM: why the last of those hosts refused it
-	localDisks     map[string]string     // see NoteLocalDisks
-	copies         map[string]bookedCopy // by stopped VM
-	staying        map[string]string     // for each stopped VM that no host may be given, why not
+	refusedStopped map[string][]string // by stopped VM, the hosts that have said that they could not run it
+	lastRefusal    map[string]string   // by stopped VM: why the last of those hosts refused it
+	localDisks     map[string]string   // see NoteLocalDisks
+	staying        map[string]string   // for each stopped VM that no host may be given, why not
 
 	Tasks []*Task
 	ByVM  map[string]*Task

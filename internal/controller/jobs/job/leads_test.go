@@ -109,12 +109,12 @@ func TestAWaitForAHostLeavesASpreadGroupTheTimeForAllItsRestarts(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: ferryv1.IfStuckRestart})
 	s.job.Due = s.now.Add(200 * time.Second)
 	s.task.VM.Hypervisor, s.task.VM.Group, s.task.VM.Policy.Spread = fleet.QEMU, "db", true
-	if s.task.hasWaitedEnough(s.now, s.now) {
+	if s.task.hasWaitedEnough(s.now, s.now, s.hosts) {
 		t.Error("a VM that is alone in its group does not wait")
 	}
 	partner := s.task.VM
 	partner.Name = "b"
-	if s.job.Add(partner, "r0h0"); !s.task.hasWaitedEnough(s.now, s.now) {
+	if s.job.Add(partner, "r0h0"); !s.task.hasWaitedEnough(s.now, s.now, s.hosts) {
 		t.Error("the wait takes the time of the second restart")
 	}
 }

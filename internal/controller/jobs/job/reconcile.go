@@ -157,7 +157,7 @@ func (s *State) endIfDone(j *Job, t turn) bool {
 	}
 	if j.Holdup == nil && !j.Ahead {
 		if j.Holdup = s.reassignStoppedVMs(j, t.view); j.Holdup == nil {
-			j.Holdup = j.awaitDisksChangingHands(t.view)
+			j.Holdup = s.awaitDisksChangingHands(j, t.view)
 		}
 	}
 	if j.Holdup != nil {

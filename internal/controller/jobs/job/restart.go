@@ -50,8 +50,13 @@ func (Restart) action() {}
 
 // A restartPlan is the part of a Task that is Cold.
 type restartPlan struct {
-	Stuck    string        // why the VM cannot move live
-	DiskCopy time.Duration // that its local disks need
+	Stuck string // why the VM cannot move live
+
+	// See restartdisks.go.
+	DiskSize          DiskSize
+	measuredFor       string // the destination to which DiskSize applies; until then it is the admission's guess
+	unmeasuredBecause string
+	waitedForDisks    bool // at its last review, as a live move may do too
 
 	awaited *liveOption // holds the restart, unless it is nil
 
@@ -123,8 +128,8 @@ func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 func canShutDown(vm VM) bool { return vm.State != ferryv1.Suspended && vm.State != ferryv1.DiskError }
 
 // graceWithin returns how long the task's guest may take to shut down, and the least time that its restart needs.
-func (t *Task) graceWithin(left time.Duration) (grace, needs time.Duration) {
-	least, after := minGrace, bootTime+t.DiskCopy
+func (t *Task) graceWithin(left time.Duration, hosts plan.Fleet) (grace, needs time.Duration) {
+	least, after := minGrace, bootTime+t.diskCopy(hosts).Time()
 	if !t.VM.Hypervisor.Abilities().Machine {
 		least, after = standInTime, standInTime
 	}
@@ -136,14 +141,21 @@ func (t *Trial) restartsOutsideWindow() (blockers []plan.Blocker) {
 	j := t.draft
 	left := j.AnswerBy().Sub(latest(j.Opens, t.at))
 	for _, task := range j.Tasks {
-		if _, needs := task.graceWithin(left); task.Cold && task.To != "" && needs > left && (!j.Ahead || j.Scheduled()) {
+		if _, needs := task.graceWithin(left, t.view.Fleet); task.Cold && task.To != "" && needs > left && (!j.Ahead || j.Scheduled()) {
 			blockers = append(blockers, plan.Blocker{
-				Kind: shortWindow, Transfer: &task.Transfer, Detail: task.Stuck, Cure: "raise --deadline",
+				Kind: shortWindow, Transfer: &task.Transfer, Detail: task.Stuck, Cure: task.cureForShortWindow(),
 				Reason: fmt.Sprintf("%s cannot move live, and its restart needs %v, while the window has only %v", task.VM.Name, needs.Round(time.Second), left.Round(100*time.Millisecond)),
 			})
 		}
 	}
 	return blockers
+}
+
+func (t *Task) cureForShortWindow() string {
+	if t.copiesDisks() && t.Parent.Limit > 0 {
+		return "raise --deadline or --bandwidth"
+	}
+	return "raise --deadline"
 }
 
 // restartIfStuck plans a restart for a task if its VM has turned out unable to move live, and may
@@ -156,9 +168,9 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	case vm.MissedWrite:
 		why = vm.Name + " " + trace.Untrackable
 	case task.Parent.Ahead:
-	case task.Setbacks >= maxSetbacks && (task.faultySince.IsZero() || task.hasWaitedEnough(task.faultySince, t.now)):
+	case task.Setbacks >= maxSetbacks && (task.faultySince.IsZero() || task.hasWaitedEnough(task.faultySince, t.now, t.view.Fleet)):
 		why, task.forLimits = cmp.Or(task.LastFailure, doesNotConverge), true
-	case task.staysStuck(t.now):
+	case task.staysStuck(t.now, t.view.Fleet):
 		why, task.forLimits = task.Reason, true
 	default:
 		why = task.whyNoHostIsLeft(t.view)
@@ -181,7 +193,7 @@ const doesNotConverge = "its moves do not converge"
 // left for another. It reports whether it has.
 func (s *State) restartAsLastResort(task *Task, now time.Time) bool {
 	left := task.Parent.AnswerBy().Sub(now)
-	if _, needs := task.graceWithin(left); !task.mayRestart() || task.Setbacks == 0 || task.Parent.isHeldBack() || needs > left {
+	if _, needs := task.graceWithin(left, s.view.Fleet); !task.mayRestart() || task.Setbacks == 0 || task.Parent.isHeldBack() || needs > left {
 		return false
 	}
 	task.forLimits = true
@@ -225,7 +237,7 @@ func (s *State) restartIsInTheWay(task *Task) bool {
 func (s *State) beginRestart(task *Task, t turn) {
 	j, vm := task.Parent, t.view.VMs[task.VM.Name]
 	left := j.AnswerBy().Sub(t.now)
-	switch grace, needs := task.graceWithin(left); {
+	switch grace, needs := task.graceWithin(left, t.view.Fleet); {
 	case needs > left:
 		s.out.finish(task, TaskAborted, "too little of the window is left to restart the VM: "+task.Stuck)
 	case !canShutDown(vm):
@@ -233,7 +245,15 @@ func (s *State) beginRestart(task *Task, t turn) {
 	default:
 		t.view.Restarting[vm.Name] = vm.Group
 		s.followRestart(task, vm, t)
-		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - task.DiskCopy, j.ID(), task.Stuck, j.Order.GetIfStuck() == ""})
+		// A guest gets its least grace, and half of what the other restarts leave to spare.
+		if others := s.timeForOthers(task, t); others > 0 {
+			grace = min(grace, minGrace+max(left-needs-others, 0)/2)
+		}
+		diskCopy := task.diskCopy(t.view.Fleet)
+		if task.copiesDisks() {
+			s.Copies.Reserve(diskCopy)
+		}
+		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - diskCopy.Time(), j.ID(), task.Stuck, j.Order.GetIfStuck() == ""})
 		s.out.add(SaveJob{j})
 	}
 	task.Held = true
@@ -273,6 +293,7 @@ func (s *State) followRestart(task *Task, vm VM, t turn) bool {
 func (s *State) NoteRestart(r Restart, failure string, wasShutDown bool, now time.Time) {
 	task := r.Task
 	s.Touch(r.VM.Name)
+	s.Copies.Release(r.VM.Name)
 	if task.LastFailure, task.wasRestarting, task.wasRebooted = failure, wasShutDown, wasShutDown; task.Over() || wasShutDown {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/diskqueue"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -13,6 +14,9 @@ import (
 
 // A State is the running jobs and the moves that are under way.
 type State struct {
+	// Copies has the copies of local disks of the VMs that do not run.
+	Copies diskqueue.Queue
+
 	running    []*Job // oldest first
 	waiting    []*Job // accepted, and not yet recorded in the ledger or not yet due to copy
 	lastSerial int64

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/diskqueue"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -36,6 +37,9 @@ type Trial struct {
 	booked []*Task          // of the running jobs
 	clones []*plan.Transfer // of booked, as they would be beside the new job; and then its rivals' future moves
 	outage outage
+
+	copiesAhead  []diskqueue.Copy // of the running jobs' restarts
+	restartBytes fleet.Bytes      // that the draft's restarts copy
 
 	unprofiled          []*Task // the extra tasks that the trial has added
 	restartsMoves       bool    // see trialPlan.restartUnsent
@@ -124,6 +128,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	}
 	t.clones = append(t.clones, s.futureMoves(s.rivals(a.draft), a.draft, t.booked, v)...)
 	t.outage = s.outageBefore(a.draft, v)
+	t.copiesAhead = s.copiesBefore(a.draft, v, now)
 	return t
 }
 
@@ -232,6 +237,7 @@ func (t *Trial) Plan() {
 	}
 	t.checkPausesFitWindow()
 	t.Blockers = slices.Concat(t.unmovable, t.Blockers, t.restartsOutsideWindow())
+	t.planCopies()
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
 	ours := func(m *plan.Transfer) bool { return t.draft.ByVM[m.VM.Name] != nil }

@@ -147,6 +147,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	}
 	task.Held = misplaced || task.To == "" || task.awaitsProfile(t.now) || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
 		s.mightPauseWithItsGroup(task) || s.restartIsInTheWay(task) || task.To != task.Within && s.health.IsInQuestion(task.To, t.now)
+	task.Held = task.Held || s.waitsForDisks(task, vm, t)
 	switch {
 	case !task.Blocked():
 	case task.To != "":
