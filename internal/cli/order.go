@@ -105,7 +105,8 @@ func (o *orderForm) finish(now time.Time) error {
 		o.At = timestamppb.New(when)
 		o.Prepare = false
 	}
-	if !o.Prepare || o.flags.Changed("deadline") {
+	// An order with an id may be a repeat, for which a deadline that is left out means the first one's.
+	if o.flags.Changed("deadline") || !o.Prepare && o.Id == "" {
 		o.Deadline = durationpb.New(o.deadline)
 	}
 	policy := &ferryv1.Policy{}

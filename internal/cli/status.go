@@ -33,7 +33,8 @@ A schedule is AT RISK if its dry run would be refused now, if one of its sources
 not answer, or if it is paused.
 
 It also shows the rollout that is under way. It names the hosts that do not answer, with
-their VMs, and the hosts that are on probation because they have failed lately or are slow.
+their VMs, the hosts that are on probation because they have failed lately or are slow,
+and the VMs that are lost.
 
 --json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
 		Args: cobra.NoArgs,
@@ -54,6 +55,10 @@ their VMs, and the hosts that are on probation because they have failed lately o
 		if err != nil {
 			return err
 		}
+		lost, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{State: ferryv1.Lost, Brief: true})
+		if err != nil {
+			return err
+		}
 		rollouts, err := c.rollouts(ctx)
 		if err != nil {
 			return err
@@ -71,6 +76,7 @@ their VMs, and the hosts that are on probation because they have failed lately o
 			}
 			show.Status(w, list.Maintenances, hosts.Hosts)
 			show.DeadHosts(w, hosts.Hosts, stranded)
+			show.LostVMs(w, lost.Vms)
 		})
 	})
 }

@@ -53,7 +53,7 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 	}
 	response := &ferryv1.ListVMsResponse{}
 	for vm, state := range candidates {
-		if vm.Name <= req.PageToken || req.At != "" && !there[vm.Host] || req.Tenant != "" && vm.Tenant != req.Tenant {
+		if vm.Name <= req.PageToken || req.At != "" && !there[vm.Host] || req.Tenant != "" && vm.Tenant != req.Tenant || req.State != "" && state != req.State {
 			continue
 		}
 		if n := len(response.Vms); n > 0 && n == int(req.PageSize) {

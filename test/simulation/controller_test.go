@@ -152,5 +152,7 @@ func (reflectors) Audit(_ context.Context, hosts []fleet.Host) (reflector.Findin
 	return reflector.Findings{Audited: len(hosts)}, nil
 }
 
+func (reflectors) Vouch(context.Context, string, []location.Route) {}
+
 // Pace lets few VMs be paused each second, so that moves have to wait for their turns.
 func (reflectors) Pace(context.Context, float64) float64 { return 10 }

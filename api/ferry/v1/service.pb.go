@@ -423,7 +423,9 @@ type ListVMsRequest struct {
 	// The last answer's next_page_token. Leave the other fields as they were.
 	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Of each spec, give only the name, group, tenant, memory, IPv4 address and MAC.
-	Brief         bool `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`
+	// Only the VMs in this state, such as "lost".
+	State         string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *ListVMsRequest) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *ListVMsRequest) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
 }
 
 type ListVMsResponse struct {
@@ -3675,7 +3684,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\tR\x02at\"3\n" +
 	"\x11CreateVMsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"\xbc\x01\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"\xd2\x01\n" +
 	"\x0eListVMsRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\tR\x02at\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3684,7 +3693,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x14\n" +
-	"\x05brief\x18\a \x01(\bR\x05brief\"Y\n" +
+	"\x05brief\x18\a \x01(\bR\x05brief\x12\x14\n" +
+	"\x05state\x18\b \x01(\tR\x05state\"Y\n" +
 	"\x0fListVMsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x82\x02\n" +

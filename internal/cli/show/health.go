@@ -51,3 +51,16 @@ func DeadHosts(w io.Writer, hosts []*ferryv1.Host, vms []*ferryv1.VM) {
 		fmt.Fprintf(w, "unreachable, with no running VMs: %s\n", Names(empty))
 	}
 }
+
+// LostVMs names those of the VMs that have ended without a shutdown.
+func LostVMs(w io.Writer, vms []*ferryv1.VM) {
+	var names []string
+	for _, vm := range vms {
+		if vm.State == ferryv1.Lost {
+			names = append(names, vm.Spec.GetName())
+		}
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(w, "lost, and running nowhere: %s\n  try: ferry vm start %s, which boots it afresh\n", Names(names), names[0])
+	}
+}

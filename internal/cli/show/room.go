@@ -21,6 +21,9 @@ func isOrWillBeMoved(m *ferryv1.Task) bool { return m.State == ferryv1.Committed
 func extraMoves(w io.Writer, job *ferryv1.Job) {
 	var extra, waiting []string
 	for _, m := range job.Moves {
+		if m.MakesRoom && m.State == ferryv1.Unknown {
+			fmt.Fprintf(w, "  %s was to make room, and its move has no known outcome: %s\n", m.Vm, m.Reason)
+		}
 		if m.MakesRoom && isOrWillBeMoved(m) {
 			extra = append(extra, fmt.Sprintf("%s (%s to %s)", m.Vm, m.From, m.To))
 		}

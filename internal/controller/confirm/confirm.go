@@ -34,6 +34,9 @@ type Reflectors interface {
 	// Unconfirmed returns when every host has installed the routes, or newer ones, or else when ctx
 	// ends. It names the hosts that have not.
 	Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string
+
+	// Vouch has them spread routes from before the store began again, as an incarnation that has lost nothing.
+	Vouch(ctx context.Context, incarnation string, routes []location.Route)
 }
 
 // A Tracker remembers what each endpoint has confirmed. It is safe for concurrent use.
@@ -102,6 +105,7 @@ func (t *Tracker) Refresh(ctx context.Context) (asked int, lagging []inventory.H
 	departures := t.fleet.Departures() // first, so that the routes are no older
 	hosts := t.fleet.Hosts("")
 	endpoints := slices.DeleteFunc(slices.Clone(hosts), inventory.Host.IsOff)
+	defer t.vouchMeanwhile(ctx)()
 	behind := map[string]bool{}
 	for _, name := range t.ask(ctx, t.fleet.MovedRoutes(), endpoints) {
 		behind[name] = true
@@ -170,12 +174,8 @@ func (t *Tracker) Check(ctx context.Context, place string) (Result, error) {
 	if len(lagging) == 0 {
 		return Result{}, nil
 	}
-	if asked > 1 && len(lagging) == asked { // the fault is the reflectors', and declaring hosts down would only hide it
-		return Result{Blockers: []*ferryv1.Blocker{{
-			Kind: ferryv1.BlockedByRoutes, Subject: "reflectors",
-			Reason: fmt.Sprintf("none of the %d endpoints has confirmed the latest routes, so any of them may still send packets to %s", asked, place),
-			Cure:   "start a route reflector, or repair the controllers' link to the reflectors",
-		}}}, nil
+	if asked > 1 && len(lagging) == asked { // no one endpoint is at fault, and declaring them down would only hide the cause
+		return Result{Blockers: t.whyNoneConfirms(ctx, place, asked)}, nil
 	}
 	// A VM that comes to a lagging host from now on brings its routes. This finds the earlier ones.
 	if err := t.fleet.Sync(ctx); err != nil {

@@ -11,10 +11,12 @@ import (
 )
 
 // KeepReportingDeadHosts records an event when a host has stopped answering, and another when it
-// answers again. It returns when the term ends.
+// answers again. It also reports the VMs that are lost. It returns when the term ends.
 func (r *Registry) KeepReportingDeadHosts() {
 	reported := map[string]bool{}
+	var lost lossWatch
 	for wait.For(r.Ctx, deadHostAfter/10) {
+		lost = r.reportLostVMs(lost)
 		var dead []string
 		for _, h := range r.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() || reported[h.Name] }) {
 			switch {

@@ -13,3 +13,7 @@ const (
 	// deadHostAfter is how long a host is silent before an event says so. It is a guess that outlasts a restart of its agent.
 	deadHostAfter = 5 * time.Second
 )
+
+// lostAfter is how long a VM must stay lost before that is an event. A guest that has shut down
+// seems lost until its host has told the ledger. It is a guess.
+const lostAfter = 2 * time.Second

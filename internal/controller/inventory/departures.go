@@ -173,6 +173,37 @@ func (inv *Inventory) MovedRoutes() (routes []location.Route) {
 	return routes
 }
 
+// Unclaimed has those of the MovedRoutes that no host has claimed since the store began again. A
+// reflector that has restarted lacks them, until somebody vouches for them.
+type Unclaimed struct {
+	Routes []location.Route
+	Hosts  []string // to which they lead, in order
+
+	// IntactUnder is the store's incarnation if that has lost nothing, and so the routes hold.
+	IntactUnder string
+}
+
+// UnclaimedMovedRoutes returns the routes that only the ledger speaks for.
+func (inv *Inventory) UnclaimedMovedRoutes() (u Unclaimed) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name := range fleet.InOrder(inv.stale) {
+		vm := inv.vms[name]
+		if home := inv.hosts[vm.Host]; inv.moved[name] && home.Name != "" && !inv.orphaned(vm, home) {
+			u.Hosts = append(u.Hosts, vm.Host)
+			for _, nic := range vm.NICs() {
+				u.Routes = append(u.Routes, location.At(nic, home.Addr, vm.Sequence))
+			}
+		}
+	}
+	slices.Sort(u.Hosts)
+	u.Hosts = slices.Compact(u.Hosts)
+	if inv.isIntact() {
+		u.IntactUnder = inv.incarnation
+	}
+	return u
+}
+
 // mayHaveMoved reports whether the VM may ever have changed hosts. A fresh boot counts too, because
 // it erases the record of the last move, and leaves only a higher sequence.
 func (inv *Inventory) mayHaveMoved(vm fleet.VM) bool {

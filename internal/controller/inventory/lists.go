@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -222,6 +223,24 @@ func (inv *Inventory) CountStates() map[string]int {
 		inv.mu.RUnlock()
 	}
 	return counts
+}
+
+// Lost returns the VMs that should run, and of which no host holds a copy. It is as cheap as CountStates.
+func (inv *Inventory) Lost() (vms []fleet.VM) {
+	inv.mu.RLock()
+	hosts := slices.Collect(maps.Values(inv.hosts))
+	inv.mu.RUnlock()
+	for _, h := range hosts {
+		inv.mu.RLock()
+		for name := range inv.tallyOf(h).others { // any order
+			if vm := inv.vms[name]; inv.shownState(vm) == ferryv1.Lost {
+				vms = append(vms, vm)
+			}
+		}
+		inv.mu.RUnlock()
+	}
+	slices.SortFunc(vms, func(a, b fleet.VM) int { return strings.Compare(a.Name, b.Name) })
+	return vms
 }
 
 func (inv *Inventory) tallyOf(h *host) *tally {

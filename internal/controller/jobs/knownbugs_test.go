@@ -73,6 +73,8 @@ func (prober) Push(context.Context, *connect.Request[agentv1.PushRequest]) (*con
 // A laggard stands for reflectors whose routes every host but that one has installed.
 type laggard string
 
+func (laggard) Vouch(context.Context, string, []location.Route) {}
+
 func (l laggard) Unconfirmed(context.Context, []location.Route, []fleet.Host) []string {
 	return []string{string(l)}
 }

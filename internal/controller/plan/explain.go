@@ -29,7 +29,7 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 		return b
 	}
 	if len(able) == 0 && excludesSome {
-		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: excludeFewer}
+		return noneBesideExcluded(m, hosts)
 	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
@@ -54,6 +54,17 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 		b.Cure = excludeFewer + "; or " + b.Cure
 	}
 	return b
+}
+
+// noneBesideExcluded explains a move for which each host is excluded or has an obstacle. Nobody has
+// asked the excluded hosts, so they may have that obstacle too.
+func noneBesideExcluded(m *Transfer, hosts []*node) Blocker {
+	others := filter(hosts, func(n *node) bool { return m.Barred[n.Name] != Excluded })
+	if len(others) == 0 {
+		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: excludeFewer}
+	}
+	return Blocker{Closed, m, m.VM.Name + " cannot run on any host that is not excluded", others[0].Name + ": " + m.Barred[others[0].Name],
+		"set that host up like " + cmp.Or(m.From, "the VM's own") + ", or " + excludeFewer}
 }
 
 // SlowHostHasRoom reports whether the move lacks room only among the hosts that are fast enough for it.

@@ -76,6 +76,22 @@ func (r *Reflector) askToConfirm(routes []*reflectorv1.Route) uint64 {
 	return place
 }
 
+// Vouch spreads those of the routes that agree with the ledger. Their own hosts may be dead, and
+// a reflector that has restarted would otherwise never have them.
+func (r api) Vouch(_ context.Context, req *reflectorv1.VouchRequest) (*reflectorv1.VouchResponse, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var facts []location.Route
+	for _, message := range req.Routes {
+		route := routeOf(message)
+		if recorded, _ := r.registry.fact(r.registry.vms[route.Key]); route == recorded && !route.Deleted() && req.Incarnation == r.registry.incarnation {
+			facts = append(facts, route)
+		}
+	}
+	r.publish(facts)
+	return &reflectorv1.VouchResponse{}, nil
+}
+
 func (r *Reflector) allPeers() []*peer {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -77,6 +77,20 @@ func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts
 	return waiting.names()
 }
 
+// Vouch tells every reflector that the store has lost nothing under that incarnation, so that
+// those of its older routes hold. A reflector that does not hear of it confirms none of them.
+func (c *Client) Vouch(ctx context.Context, incarnation string, routes []location.Route) {
+	req := &reflectorv1.VouchRequest{Incarnation: incarnation}
+	for _, r := range routes {
+		req.Routes = append(req.Routes, messageOf(r))
+	}
+	var calls sync.WaitGroup
+	for _, reflector := range c.reflectors {
+		calls.Go(func() { _, _ = reflector.Vouch(ctx, req) })
+	}
+	calls.Wait()
+}
+
 // listen passes on what one reflector says, through any outage, until ctx ends.
 func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, req *reflectorv1.ConfirmRequest, confirmed chan<- []uint32) {
 	for again := true; again; again = wait.For(ctx, retryInterval) {

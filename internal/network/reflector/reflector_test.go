@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
@@ -345,4 +346,25 @@ func TestLagHoldsUpdatesUntilItEnds(t *testing.T) {
 	must.Do(r, err)
 	defer lag.Close()
 	h.awaits(flood(s, addrNamed("A"), 1, 2))
+}
+
+// Bug 1213.
+func TestAControllerVouchesForTheRouteOfADeadHost(t *testing.T) {
+	r := newRig(t)
+	route := r.route(r.write(r.newVM("dead")))
+	before := must.Get(r.ledger.Incarnation(t.Context()))
+	r.store.Restart()
+	s := r.reflector(Config{})
+	a := r.host("a", s)
+	now := must.Get(r.ledger.Incarnation(t.Context()))
+
+	forged := route
+	forged.Sequence++
+	r.client(s).Vouch(t.Context(), before, []location.Route{route})
+	r.client(s).Vouch(t.Context(), now, []location.Route{forged})
+	if s.askToConfirm([]*reflectorv1.Route{messageOf(route)}) != 0 {
+		t.Error("the reflector has taken a route that is not the ledger's, or a word about another incarnation")
+	}
+	r.client(s).Vouch(t.Context(), now, []location.Route{route})
+	a.awaits(route)
 }

@@ -136,7 +136,16 @@ func SameGoal(a, b *ferryv1.Order) bool {
 func AddsTerms(first, repeated *ferryv1.Order) bool {
 	return !containsAll(first.Exclude, repeated.Exclude) || !containsAll(first.Prefer, repeated.Prefer) || !containsAll(first.Avoid, repeated.Avoid) ||
 		proto.Size(repeated.Policy) > 0 && !proto.Equal(first.Policy, repeated.Policy) || repeated.IfStuck != "" && repeated.IfStuck != first.IfStuck ||
-		repeated.IgnoreSpread && !first.IgnoreSpread || repeated.Partial && !first.Partial
+		repeated.IgnoreSpread && !first.IgnoreSpread || repeated.Partial && !first.Partial || changesPace(first, repeated)
+}
+
+// changesPace reports whether a repeated order gives another deadline, cap or time to keep its copies.
+func changesPace(first, repeated *ferryv1.Order) bool {
+	keep := cmp.Or(first.Keep.AsDuration(), ferryv1.DefaultKeep)
+	return repeated.Deadline != nil && repeated.WindowLength() != first.WindowLength() ||
+		repeated.Keep != nil && repeated.Keep.AsDuration() != keep ||
+		repeated.Bandwidth != 0 && repeated.Bandwidth != first.Bandwidth ||
+		repeated.AheadBandwidth != 0 && repeated.AheadBandwidth != first.AheadBandwidth
 }
 
 func containsAll(whole, part []string) bool {

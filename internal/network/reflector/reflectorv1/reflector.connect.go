@@ -37,6 +37,8 @@ const (
 	// ReflectorServiceConfirmProcedure is the fully-qualified name of the ReflectorService's Confirm
 	// RPC.
 	ReflectorServiceConfirmProcedure = "/ferry.reflector.v1.ReflectorService/Confirm"
+	// ReflectorServiceVouchProcedure is the fully-qualified name of the ReflectorService's Vouch RPC.
+	ReflectorServiceVouchProcedure = "/ferry.reflector.v1.ReflectorService/Vouch"
 	// ReflectorServiceAuditProcedure is the fully-qualified name of the ReflectorService's Audit RPC.
 	ReflectorServiceAuditProcedure = "/ferry.reflector.v1.ReflectorService/Audit"
 	// ReflectorServicePaceProcedure is the fully-qualified name of the ReflectorService's Pace RPC.
@@ -48,6 +50,9 @@ type ReflectorServiceClient interface {
 	// Confirm names each endpoint as it comes to have all the routes, or newer
 	// ones, installed. It goes on until the caller leaves.
 	Confirm(context.Context, *ConfirmRequest) (*connect.ServerStreamForClient[ConfirmResponse], error)
+	// Vouch has the reflector spread routes that the ledger recorded before the store began
+	// again. The caller knows that the store has lost nothing.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	// Audit compares the endpoints' tables with the ledger, and has those that
 	// are behind it catch up.
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
@@ -73,6 +78,12 @@ func NewReflectorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(reflectorServiceMethods.ByName("Confirm")),
 			connect.WithClientOptions(opts...),
 		),
+		vouch: connect.NewClient[VouchRequest, VouchResponse](
+			httpClient,
+			baseURL+ReflectorServiceVouchProcedure,
+			connect.WithSchema(reflectorServiceMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
 		audit: connect.NewClient[AuditRequest, AuditResponse](
 			httpClient,
 			baseURL+ReflectorServiceAuditProcedure,
@@ -91,6 +102,7 @@ func NewReflectorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 // reflectorServiceClient implements ReflectorServiceClient.
 type reflectorServiceClient struct {
 	confirm *connect.Client[ConfirmRequest, ConfirmResponse]
+	vouch   *connect.Client[VouchRequest, VouchResponse]
 	audit   *connect.Client[AuditRequest, AuditResponse]
 	pace    *connect.Client[PaceRequest, PaceResponse]
 }
@@ -98,6 +110,15 @@ type reflectorServiceClient struct {
 // Confirm calls ferry.reflector.v1.ReflectorService.Confirm.
 func (c *reflectorServiceClient) Confirm(ctx context.Context, req *ConfirmRequest) (*connect.ServerStreamForClient[ConfirmResponse], error) {
 	return c.confirm.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Vouch calls ferry.reflector.v1.ReflectorService.Vouch.
+func (c *reflectorServiceClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchResponse, error) {
+	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Audit calls ferry.reflector.v1.ReflectorService.Audit.
@@ -123,6 +144,9 @@ type ReflectorServiceHandler interface {
 	// Confirm names each endpoint as it comes to have all the routes, or newer
 	// ones, installed. It goes on until the caller leaves.
 	Confirm(context.Context, *ConfirmRequest, *connect.ServerStream[ConfirmResponse]) error
+	// Vouch has the reflector spread routes that the ledger recorded before the store began
+	// again. The caller knows that the store has lost nothing.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	// Audit compares the endpoints' tables with the ledger, and has those that
 	// are behind it catch up.
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
@@ -144,6 +168,12 @@ func NewReflectorServiceHandler(svc ReflectorServiceHandler, opts ...connect.Han
 		connect.WithSchema(reflectorServiceMethods.ByName("Confirm")),
 		connect.WithHandlerOptions(opts...),
 	)
+	reflectorServiceVouchHandler := connect.NewUnaryHandlerSimple(
+		ReflectorServiceVouchProcedure,
+		svc.Vouch,
+		connect.WithSchema(reflectorServiceMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	reflectorServiceAuditHandler := connect.NewUnaryHandlerSimple(
 		ReflectorServiceAuditProcedure,
 		svc.Audit,
@@ -160,6 +190,8 @@ func NewReflectorServiceHandler(svc ReflectorServiceHandler, opts ...connect.Han
 		switch r.URL.Path {
 		case ReflectorServiceConfirmProcedure:
 			reflectorServiceConfirmHandler.ServeHTTP(w, r)
+		case ReflectorServiceVouchProcedure:
+			reflectorServiceVouchHandler.ServeHTTP(w, r)
 		case ReflectorServiceAuditProcedure:
 			reflectorServiceAuditHandler.ServeHTTP(w, r)
 		case ReflectorServicePaceProcedure:
@@ -175,6 +207,10 @@ type UnimplementedReflectorServiceHandler struct{}
 
 func (UnimplementedReflectorServiceHandler) Confirm(context.Context, *ConfirmRequest, *connect.ServerStream[ConfirmResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.reflector.v1.ReflectorService.Confirm is not implemented"))
+}
+
+func (UnimplementedReflectorServiceHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.reflector.v1.ReflectorService.Vouch is not implemented"))
 }
 
 func (UnimplementedReflectorServiceHandler) Audit(context.Context, *AuditRequest) (*AuditResponse, error) {

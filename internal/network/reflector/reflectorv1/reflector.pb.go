@@ -197,6 +197,95 @@ func (x *ConfirmResponse) GetEndpoints() []uint32 {
 	return nil
 }
 
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's incarnation that has lost nothing.
+	Incarnation   string   `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Routes        []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VouchRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *VouchRequest) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{4}
+}
+
 type PaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The pace that the caller could use. The reflector probes its link for up to that much.
@@ -207,7 +296,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +308,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +321,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PaceRequest) GetWanted() float64 {
@@ -255,7 +344,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +356,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +369,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{4}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PaceResponse) GetMovesPerSecond() float64 {
@@ -305,7 +394,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +406,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +419,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{5}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{7}
 }
 
 type AuditResponse struct {
@@ -344,7 +433,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +445,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +458,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{6}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditResponse) GetEndpoints() []uint32 {
@@ -401,7 +490,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +502,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +515,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{7}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Difference) GetVm() string {
@@ -472,7 +561,11 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\x0eConfirmRequest\x121\n" +
 	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
-	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"%\n" +
+	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"c\n" +
+	"\fVouchRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x121\n" +
+	"\x06routes\x18\x02 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"\x0f\n" +
+	"\rVouchResponse\"%\n" +
 	"\vPaceRequest\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\x01R\x06wanted\"N\n" +
 	"\fPaceResponse\x12(\n" +
@@ -487,9 +580,10 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12-\n" +
 	"\x04want\x18\x02 \x01(\v2\x19.ferry.reflector.v1.RouteR\x04want\x12+\n" +
 	"\x03has\x18\x03 \x01(\v2\x19.ferry.reflector.v1.RouteR\x03has\x12\x1c\n" +
-	"\tendpoints\x18\x04 \x03(\aR\tendpoints2\x81\x02\n" +
+	"\tendpoints\x18\x04 \x03(\aR\tendpoints2\xcf\x02\n" +
 	"\x10ReflectorService\x12T\n" +
 	"\aConfirm\x12\".ferry.reflector.v1.ConfirmRequest\x1a#.ferry.reflector.v1.ConfirmResponse0\x01\x12L\n" +
+	"\x05Vouch\x12 .ferry.reflector.v1.VouchRequest\x1a!.ferry.reflector.v1.VouchResponse\x12L\n" +
 	"\x05Audit\x12 .ferry.reflector.v1.AuditRequest\x1a!.ferry.reflector.v1.AuditResponse\x12I\n" +
 	"\x04Pace\x12\x1f.ferry.reflector.v1.PaceRequest\x1a .ferry.reflector.v1.PaceResponseBDZBgithub.com/tallowmere/ferry/internal/network/reflector/reflectorv1b\x06proto3"
 
@@ -505,33 +599,38 @@ func file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP() [
 	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescData
 }
 
-var file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_network_reflector_reflectorv1_reflector_proto_goTypes = []any{
 	(*Route)(nil),           // 0: ferry.reflector.v1.Route
 	(*ConfirmRequest)(nil),  // 1: ferry.reflector.v1.ConfirmRequest
 	(*ConfirmResponse)(nil), // 2: ferry.reflector.v1.ConfirmResponse
-	(*PaceRequest)(nil),     // 3: ferry.reflector.v1.PaceRequest
-	(*PaceResponse)(nil),    // 4: ferry.reflector.v1.PaceResponse
-	(*AuditRequest)(nil),    // 5: ferry.reflector.v1.AuditRequest
-	(*AuditResponse)(nil),   // 6: ferry.reflector.v1.AuditResponse
-	(*Difference)(nil),      // 7: ferry.reflector.v1.Difference
+	(*VouchRequest)(nil),    // 3: ferry.reflector.v1.VouchRequest
+	(*VouchResponse)(nil),   // 4: ferry.reflector.v1.VouchResponse
+	(*PaceRequest)(nil),     // 5: ferry.reflector.v1.PaceRequest
+	(*PaceResponse)(nil),    // 6: ferry.reflector.v1.PaceResponse
+	(*AuditRequest)(nil),    // 7: ferry.reflector.v1.AuditRequest
+	(*AuditResponse)(nil),   // 8: ferry.reflector.v1.AuditResponse
+	(*Difference)(nil),      // 9: ferry.reflector.v1.Difference
 }
 var file_internal_network_reflector_reflectorv1_reflector_proto_depIdxs = []int32{
 	0, // 0: ferry.reflector.v1.ConfirmRequest.routes:type_name -> ferry.reflector.v1.Route
-	7, // 1: ferry.reflector.v1.AuditResponse.differences:type_name -> ferry.reflector.v1.Difference
-	0, // 2: ferry.reflector.v1.Difference.want:type_name -> ferry.reflector.v1.Route
-	0, // 3: ferry.reflector.v1.Difference.has:type_name -> ferry.reflector.v1.Route
-	1, // 4: ferry.reflector.v1.ReflectorService.Confirm:input_type -> ferry.reflector.v1.ConfirmRequest
-	5, // 5: ferry.reflector.v1.ReflectorService.Audit:input_type -> ferry.reflector.v1.AuditRequest
-	3, // 6: ferry.reflector.v1.ReflectorService.Pace:input_type -> ferry.reflector.v1.PaceRequest
-	2, // 7: ferry.reflector.v1.ReflectorService.Confirm:output_type -> ferry.reflector.v1.ConfirmResponse
-	6, // 8: ferry.reflector.v1.ReflectorService.Audit:output_type -> ferry.reflector.v1.AuditResponse
-	4, // 9: ferry.reflector.v1.ReflectorService.Pace:output_type -> ferry.reflector.v1.PaceResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 1: ferry.reflector.v1.VouchRequest.routes:type_name -> ferry.reflector.v1.Route
+	9, // 2: ferry.reflector.v1.AuditResponse.differences:type_name -> ferry.reflector.v1.Difference
+	0, // 3: ferry.reflector.v1.Difference.want:type_name -> ferry.reflector.v1.Route
+	0, // 4: ferry.reflector.v1.Difference.has:type_name -> ferry.reflector.v1.Route
+	1, // 5: ferry.reflector.v1.ReflectorService.Confirm:input_type -> ferry.reflector.v1.ConfirmRequest
+	3, // 6: ferry.reflector.v1.ReflectorService.Vouch:input_type -> ferry.reflector.v1.VouchRequest
+	7, // 7: ferry.reflector.v1.ReflectorService.Audit:input_type -> ferry.reflector.v1.AuditRequest
+	5, // 8: ferry.reflector.v1.ReflectorService.Pace:input_type -> ferry.reflector.v1.PaceRequest
+	2, // 9: ferry.reflector.v1.ReflectorService.Confirm:output_type -> ferry.reflector.v1.ConfirmResponse
+	4, // 10: ferry.reflector.v1.ReflectorService.Vouch:output_type -> ferry.reflector.v1.VouchResponse
+	8, // 11: ferry.reflector.v1.ReflectorService.Audit:output_type -> ferry.reflector.v1.AuditResponse
+	6, // 12: ferry.reflector.v1.ReflectorService.Pace:output_type -> ferry.reflector.v1.PaceResponse
+	9, // [9:13] is the sub-list for method output_type
+	5, // [5:9] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_network_reflector_reflectorv1_reflector_proto_init() }
@@ -545,7 +644,7 @@ func file_internal_network_reflector_reflectorv1_reflector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc), len(file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
