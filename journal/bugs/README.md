@@ -515,3 +515,4 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |
 | [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
 | [Bug 1222: only Ferry had compression in the comparison with virsh](bug-1222-an-uncompressed-rival.md) | Fixed. |
+| [Bug 1231: the forwarder does not load before Linux 6.9](bug-1231-a-stack-too-large-for-old-kernels.md) | Fixed. |

@@ -56,6 +56,7 @@ exec env %s taskset -c 0-$((last - 1)) /bin/ferry ` + Verb + ` "$workload"
 type Recipe struct {
 	Ferry    string   // the path of the ferry binary
 	Programs []string // more of this machine's, which go in /bin
+	Modules  []string // more of the kernel's, by their paths without ".ko", in the order of loading
 	Script   string   // runs once the network is up, before the writer
 }
 
@@ -105,7 +106,7 @@ func findKernel() (kernel, moduleDir string, err error) {
 
 // Build writes the guest's initrd to path.
 func (r Recipe) Build(path string) (Image, error) {
-	return build(path, func(a *initramfs.Archive, modules string) {
+	return build(path, slices.Concat(modules, r.Modules), func(a *initramfs.Archive, modules string) {
 		a.AddProgram("/bin/ferry", r.Ferry)
 		for _, program := range r.Programs {
 			a.AddProgram("/bin/"+program, program)
@@ -136,11 +137,11 @@ exec switch_root /root /init
 
 // BuildDiskBoot writes an initrd to path that brings the network up, and runs the /init of the guest's disk.
 func BuildDiskBoot(path string) (Image, error) {
-	return build(path, func(a *initramfs.Archive, modules string) { a.Add("/init", fmt.Appendf(nil, diskBootScript, modules)) })
+	return build(path, modules, func(a *initramfs.Archive, modules string) { a.Add("/init", fmt.Appendf(nil, diskBootScript, modules)) })
 }
 
 // build writes an initrd of BusyBox, the modules, and whatever fill adds.
-func build(path string, fill func(a *initramfs.Archive, modules string)) (Image, error) {
+func build(path string, modules []string, fill func(a *initramfs.Archive, modules string)) (Image, error) {
 	if err := Check(); err != nil {
 		return Image{}, err
 	}
