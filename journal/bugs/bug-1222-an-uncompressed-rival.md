@@ -7,4 +7,7 @@
 **Fix.** virsh gets zstd at level 1, and `ferry bench qemu` has that tuning too. libvirt offers zstd from 9.4, so on Debian 12 the benchmark refuses unless it is given `--uncompressed`.
 Falling back silently would have brought the unfair figure back.
 
+**What it showed.** One run on QEMU 10, on a machine with a load of about 10: virsh took 2.78 s and sent 330 MiB, and Ferry took 3.76 s and sent 482 MiB. Without zstd, virsh had taken 4.6 s or more.
+So the published lead was gone. The contenders move the guest at different ages, Ferry first, so the bytes do not compare exactly.
+
 **What is left.** `ferry bench local-disks` still has no compression for virsh, because QEMU's mirror of a disk has none.
