@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -61,16 +60,16 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 				needs, err = a.domains.NeedsOf(ctx, vm.Spec())
 			}
 			var passing error // an obstacle that comes with the needs
-			if errors.Is(err, libvirt.ErrBlockJob) {
+			if libvirt.IsOnlyBlockJob(err) {
 				passing, err = err, nil
 			}
 			if vm.State().Suspended { // which lags, so the keeper is asked too
 				if still, _ := vm.Domain().Suspended(); still {
-					err = fmt.Errorf("the domain %s is suspended, and Ferry moves only one that runs; run `virsh resume %[1]s` on its host", name)
+					err = libvirt.Obstacles(fmt.Errorf("the domain %s is suspended, and Ferry moves only one that runs; run `virsh resume %[1]s` on its host", name), err)
 				}
 			}
 			if vm.State().Unplugged {
-				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
+				err = libvirt.Obstacles(fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name), err)
 			}
 			var answer any
 			var disks *agentv1.LocalDisks
@@ -83,7 +82,7 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 				disks = a.localDisksOf(files)
 				if answer, files.OnLive = files, nil; vm.Domain() != nil {
 					needs.Sends, _ = json.Marshal(files) // of plain fields, so it cannot fail
-					answer = needs
+					answer = json.RawMessage(needs.Encode())
 				}
 			}
 			mu.Lock()
@@ -105,8 +104,8 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 
 // admitDomain has no objection if the domain's host has not said what it needs. The move itself will find out.
 func (a *api) admitDomain(ctx context.Context, reception *libvirt.Reception, vm fleet.Spec, text []byte) error {
-	var needs libvirt.Needs
-	if json.Unmarshal(text, &needs) != nil {
+	needs, err := libvirt.DecodeNeeds(text)
+	if err != nil {
 		return nil
 	}
 	if err := a.admitFilesOfDomain(ctx, reception, vm, needs.Sends); err != nil {

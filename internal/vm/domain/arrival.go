@@ -82,15 +82,15 @@ func (c *Copy) ExpectLeave(ctx context.Context, move fleet.Move, offer libvirt.O
 // AskHook asks the move hook, in a dry run, how it would edit a domain. It takes the domain's Needs
 // as JSON, and returns them as the hook's prepare would leave them.
 func (c Config) AskHook(ctx context.Context, vm fleet.Spec, move fleet.Move, text []byte) ([]byte, error) {
-	var needs libvirt.Needs
-	if json.Unmarshal(text, &needs) != nil || len(needs.Running) == 0 {
+	needs, err := libvirt.DecodeNeeds(text)
+	if err != nil || len(needs.Running) == 0 {
 		return text, nil // the move itself will ask
 	}
 	if slices.ContainsFunc(needs.Files, func(f libvirt.File) bool { return f.Local }) { // the rest of the dry run checks each file
 		c.Arrivals.GuestDirs = append(slices.Clip(c.Arrivals.GuestDirs), libvirt.ImagesDir)
 	}
 	var offered movehook.Definitions
-	err := c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
+	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
 		if offered.Live, offered.Persistent, err = daemon.VetNeeds(c.Arrivals, needs); err != nil {
 			return err
 		}

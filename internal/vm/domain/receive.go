@@ -51,7 +51,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 		return job.MarkIfLasting(n.handle(), err)
 	}
 	offer, disks, err := n.Config.NewReception().Receive(job, offer)
-	if err == nil {
+	if err = n.Config.checkDestination(job, n.Spec, offer.IsEmulated(), err); err == nil {
 		err = n.checkOffer(job, offer)
 	}
 	if err != nil {
@@ -140,12 +140,13 @@ func (k *domainKeeper) openReceiving(q request) (note, error) {
 	return k.note, nil
 }
 
+// checkOffer refuses an offer that a sound source would not make, and a second copy on this host.
 func (n note) checkOffer(job *libvirt.Conn, offer libvirt.Offer) error {
 	running, err := libvirt.Parse(offer.Running)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(running.Is(n.Spec), running.CheckMovable(), n.Config.checkNotEmulated(running), job.CheckName(n.handle())); err != nil {
+	if err := libvirt.Obstacles(running.Is(n.Spec), running.CheckMovable()); err != nil {
 		return err
 	}
 	status, err := job.Status(n.handle())
@@ -164,7 +165,7 @@ func (n note) checkOffer(job *libvirt.Conn, offer libvirt.Offer) error {
 			return fmt.Errorf("the persistent definition of %s is that of another domain", n.Spec.Name)
 		}
 	}
-	return job.CheckHook(n.Config.Markers)
+	return nil
 }
 
 // mark keeps libvirt from booting the domain here, from before it has any definition of the move's.

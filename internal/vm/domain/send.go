@@ -275,6 +275,7 @@ func (s *sending) checkDevices(job *libvirt.Conn, domain virt.Domain) error {
 	return err
 }
 
+// checkReadyToSend fails while the domain is paused or has another job. All lasting obstacles are in checkSource.
 func checkReadyToSend(job *libvirt.Conn, domain virt.Domain) error {
 	status, err := job.Status(domain)
 	if err != nil {
@@ -290,7 +291,7 @@ func checkReadyToSend(job *libvirt.Conn, domain virt.Domain) error {
 	if hasJob {
 		return fmt.Errorf("%s for %s; see `virsh domjobinfo %[2]s`", trace.BusyWithJob, domain.Name)
 	}
-	return job.CheckMovable(domain)
+	return nil
 }
 
 // milliseconds is never zero, with which QEMU would pause after one pass, whatever is left.

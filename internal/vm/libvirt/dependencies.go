@@ -50,6 +50,8 @@ const (
 	secret       dependencyKind = "secret"
 )
 
+var fileKinds = []dependencyKind{plainFile, directory, firmware, optionROM, readOnlyDisk, writableDisk}
+
 // deviceModels leads from an attribute of a device to the list of its values in a host's capabilities.
 var deviceModels = []struct{ kind, attribute, list string }{
 	{"devices/graphics", "type", "graphics type"},

@@ -3,7 +3,6 @@ package libvirt
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // This file is the phases of libvirt's migration protocol, version 3. The calls of one side must
@@ -70,11 +71,28 @@ func (o Offer) DescribesSame(other Offer) bool {
 		bytes.Equal(o.Variables, other.Variables) && o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce && o.OwesReboot == other.OwesReboot
 }
 
-// guestsState matches the parts of a live definition that the guest can change, and that its device state carries.
-var guestsState = regexp.MustCompile(`<currentMemory .*| state='(dis)?connected'`)
+// guestsState lists the attributes of a live definition that its guest can change. The state of
+// QEMU's devices carries each.
+var guestsState = map[string]string{
+	"clock":                 "adjustment",     // it has set its hardware clock
+	"devices/serial/target": "state",          // it has opened or closed a channel
+	"devices/disk/target":   "tray",           // it has ejected a disc
+	"devices/interface/mac": "currentAddress", // it has changed its MAC
+}
+
+// guestsMemory matches the elements that say how much memory a balloon or virtio-mem has left the guest.
+var guestsMemory = regexp.MustCompile(`(?m)^ *<(currentMemory|current) .*\n`)
 
 func withoutGuestsState(definition string) string {
-	return guestsState.ReplaceAllString(definition, "")
+	without, err := vet.Walk(guestsMemory.ReplaceAllString(definition, ""), func(p vet.Part) {
+		if attribute, has := guestsState[p.Kind]; has {
+			p.Remove(attribute)
+		}
+	})
+	if err != nil {
+		return definition
+	}
+	return without
 }
 
 func (c *Conn) capacitiesOf(domain virt.Domain, live *Definition) (capacities []uint64) {
@@ -85,6 +103,12 @@ func (c *Conn) capacitiesOf(domain virt.Domain, live *Definition) (capacities []
 		}
 	}
 	return capacities
+}
+
+// IsEmulated reports whether the guest runs without KVM. Vetting reports bad XML.
+func (o Offer) IsEmulated() bool {
+	running, err := Parse(o.Running)
+	return err == nil && running.IsEmulated()
 }
 
 // AllFiles returns both kinds.
@@ -162,40 +186,6 @@ func (c *Conn) describe(domain virt.Domain, agent netip.Addr, offer Offer) (_ Of
 		err = c.addImages(&offer.Origin, offer.Persistent, files)
 	}
 	return offer, err
-}
-
-// CheckMovable asks what Begin would, and opens no job.
-func (c *Conn) CheckMovable(domain virt.Domain) error {
-	definition, err := c.Definition(domain)
-	if err != nil {
-		return err
-	}
-	if err := definition.CheckMovable(); err != nil {
-		return err
-	}
-	if err := c.checkAwake(domain); err != nil {
-		return err
-	}
-	if err := c.checkRecords(domain); err != nil {
-		return err
-	}
-	if _, _, err := c.begin(domain, migration&^virt.MigrateChangeProtection); err != nil {
-		return fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
-	}
-	return nil
-}
-
-// checkRecords fails if libvirt keeps records of the domain that a move would not carry.
-func (c *Conn) checkRecords(domain virt.Domain) error {
-	snapshots, snapshotsErr := c.DomainSnapshotNum(domain, 0)
-	_, checkpoints, checkpointsErr := c.DomainListAllCheckpoints(domain, 0, 0)
-	switch {
-	case snapshots > 0:
-		return fmt.Errorf("%s has snapshots, whose records would stay behind on its host; delete them with `virsh snapshot-delete`", domain.Name)
-	case checkpoints > 0:
-		return fmt.Errorf("%s has checkpoints, whose records a move would lose; delete them with `virsh checkpoint-delete`, and make its next backup a full one", domain.Name)
-	}
-	return errors.Join(snapshotsErr, checkpointsErr)
 }
 
 // Prepare starts the destination's QEMU, which then waits for its stream at a unix socket. libvirt asks

@@ -1,9 +1,7 @@
 package libvirt
 
 import (
-	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -26,6 +24,9 @@ type Needs struct {
 	Machine string `json:"machine"`
 	CPU     string `json:"cpu,omitzero"` // as XML
 
+	// HostUUID is the source's. A move leaves it out, since libvirt then compares it.
+	HostUUID string `json:"host_uuid,omitzero"`
+
 	HugePages fleet.Bytes `json:"huge_pages,omitzero"` // for destinations of the last release
 
 	Bridges  []string `json:"bridges,omitzero"`
@@ -40,6 +41,9 @@ type Needs struct {
 	Running       []byte `json:"running,omitzero"`
 	Persistent    []byte `json:"persistent,omitzero"`
 	Origin        Origin `json:"origin,omitzero"`
+
+	// Packed is all of the needs again, compressed, in place of large definitions. See Encode.
+	Packed []byte `json:"packed,omitzero"`
 }
 
 // An Origin is what a domain's present host knows of it, and its definitions do not say.
@@ -76,25 +80,16 @@ func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persisten
 	return o, err
 }
 
-// ErrBlockJob means that a domain cannot move until a block job ends by itself. It comes with the domain's Needs.
-var ErrBlockJob = errors.New("wait until its block job has ended")
-
-// NeedsOf fails if the domain can move nowhere. It takes the address of this host's agent.
+// NeedsOf describes a domain that runs here. It takes the address of this host's agent.
 func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err error) {
-	var passing error
-	// The check would wait for the end of a job, which may well be a move of Ferry's.
-	if busy, err := c.HasJob(domain); err != nil {
-		return needs, err
-	} else if !busy {
-		if passing = c.checkMovableSoon(domain); passing != nil && !errors.Is(passing, ErrBlockJob) {
-			return needs, passing
-		}
-	}
 	definition, err := c.Definition(domain)
 	if err != nil {
 		return needs, err
 	}
 	if needs, err = c.needsOf(definition); err != nil {
+		return needs, err
+	}
+	if needs.HostUUID, err = c.hostUUID(); err != nil {
 		return needs, err
 	}
 	if needs.Running, needs.Persistent, err = c.definitionsForDryRun(domain); err != nil {
@@ -108,30 +103,34 @@ func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err e
 	if err == nil {
 		err = c.addImages(&needs.Origin, string(needs.Persistent), files)
 	}
-	return needs, cmp.Or(err, passing)
+	return needs, err
 }
 
-// checkMovableSoon is CheckMovable, but adds ErrBlockJob if libvirt refuses while a block job is at work.
-func (c *Conn) checkMovableSoon(domain virt.Domain) error {
-	refusal := c.CheckMovable(domain)
-	if !errors.As(refusal, new(virt.Error)) {
-		return refusal
+// IsEmulated reports whether the guest runs without KVM.
+func (n Needs) IsEmulated() bool { return n.Type != "kvm" }
+
+// hostUUID returns what libvirt tells this host from others by.
+func (c *Conn) hostUUID() (string, error) {
+	text, err := c.ConnectGetCapabilities()
+	if err != nil {
+		return "", err
 	}
-	jobs, err := c.blockJobs(domain)
-	if slices.ContainsFunc(jobs, blockJob.isAtWork) {
-		return fmt.Errorf("%w; %w", refusal, ErrBlockJob)
-	}
-	return cmp.Or(c.CheckMovable(domain), err) // again, since a job may just have ended
+	var capabilities libvirtxml.Caps
+	err = capabilities.Unmarshal(text)
+	return capabilities.Host.UUID, err
 }
 
-type blockJob struct{ Status string }
-
-// isAtWork is false of a mirror that has caught up, which lasts until an operator ends it.
-func (j blockJob) isAtWork() bool { return j.Status != "ready" && j.Status != "standby" }
-
-func (c *Conn) blockJobs(domain virt.Domain) (jobs []blockJob, err error) {
-	err = c.askQEMU(domain, `{"execute": "query-jobs"}`, &jobs)
-	return jobs, err
+// checkOtherHost refuses a source that has this host's UUID, as libvirt does in a move.
+func (c *Conn) checkOtherHost(needs Needs) error {
+	if needs.HostUUID == "" {
+		return nil
+	}
+	own, err := c.hostUUID()
+	if err == nil && own == needs.HostUUID {
+		return fmt.Errorf("its libvirt has the same host UUID as the source's, %s, and takes the two for one host; "+
+			"give it another host_uuid in libvirtd.conf, and restart libvirtd", own)
+	}
+	return err
 }
 
 // platform is the part of a definition's Needs that selects a host's capabilities.
@@ -163,7 +162,7 @@ func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
 	}
 	cpu := d.xml.CPU
 	if d.hasHostsCPU() {
-		if cpu, err = c.hostCPU(needs); err != nil {
+		if cpu, err = c.hostCPU(needs, cpu.Features); err != nil {
 			return needs, err
 		}
 	}
@@ -185,8 +184,9 @@ func (c *Conn) capabilities(needs Needs) (string, error) {
 	return ask.(func() (string, error))()
 }
 
-// hostCPU spells out what a guest gets that has its host's own CPU. libvirt itself would move such a guest anywhere.
-func (c *Conn) hostCPU(needs Needs) (*libvirtxml.DomainCPU, error) {
+// hostCPU spells out what a guest gets that has its host's own CPU, less the features that its
+// definition turns off. libvirt itself would move such a guest anywhere.
+func (c *Conn) hostCPU(needs Needs, defined []libvirtxml.DomainCPUFeature) (*libvirtxml.DomainCPU, error) {
 	text, err := c.capabilities(needs)
 	if err != nil {
 		return nil, err
@@ -203,6 +203,12 @@ func (c *Conn) hostCPU(needs Needs) (*libvirtxml.DomainCPU, error) {
 	cpu := &libvirtxml.DomainCPU{Model: &libvirtxml.DomainCPUModel{Value: mode.Models[0].Name}, Vendor: mode.Vendor}
 	for _, feature := range mode.Features {
 		cpu.Features = append(cpu.Features, libvirtxml.DomainCPUFeature(feature))
+	}
+	for _, feature := range defined {
+		if feature.Policy == "disable" || feature.Policy == "forbid" {
+			cpu.Features = slices.DeleteFunc(cpu.Features, func(f libvirtxml.DomainCPUFeature) bool { return f.Name == feature.Name })
+			cpu.Features = append(cpu.Features, libvirtxml.DomainCPUFeature{Policy: "disable", Name: feature.Name})
+		}
 	}
 	return cpu, nil
 }

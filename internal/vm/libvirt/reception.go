@@ -50,16 +50,16 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	if _, _, err := c.VetNeeds(rules, needs); err != nil {
 		return err
 	}
-	if err := c.checkLinks(needs); err != nil {
-		return err
-	}
 	needs.Files, needs.ReadOnlyFiles = slices.DeleteFunc(needs.Files, isComing), slices.DeleteFunc(needs.ReadOnlyFiles, isComing)
 	needs.Origin.forget(r.Coming)
 	offer, err := r.Pins.try(c, r.Rules, needs.offer(), r.planned)
 	if err == nil {
 		_, _, err = r.check(c, offer, needs)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.checkLinks(needs)
 }
 
 // Receive checks a real move's offer, and writes the UEFI variables that come with local disks. It
@@ -88,31 +88,36 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	return offer, disks, err
 }
 
-// check is for an offer that has been vetted.
+// check names every reason why this host cannot run an offer that has been vetted.
 func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks Disks, err error) {
 	var runningErr, persistentErr error
 	offer.Running, runningErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Running)
 	offer.Persistent, persistentErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Persistent)
-	if err := cmp.Or(runningErr, persistentErr, c.checkCPU(platform), c.checkAutostartOnce(offer.Origin), checkNoSavedMemory(offer)); err != nil {
-		return offer, disks, err
-	}
-	if err := c.checkOwnsVariables(offer.Running, offer.Persistent); err != nil {
-		return offer, disks, err
-	}
 	for i, f := range offer.Files {
 		offer.Files[i].Local = slices.Contains(offer.Copied, LocalFile{Path: filepath.Clean(f.Path)})
 	}
-	if disks, err = c.CheckFiles(offer.AllFiles()); err != nil {
-		return offer, disks, err
+	disks, filesErr := c.CheckFiles(offer.AllFiles())
+	surroundings := offer.Origin.Surroundings
+	if filesErr != nil { // the next boot's disks would repeat that, or wait for the same storage
+		surroundings = surroundings.withoutFiles()
 	}
-	if err := c.checkSurroundings(offer.Running, offer.Persistent, offer.Origin.Surroundings, slices.Concat(offer.ReadOnlyFiles, offer.Origin.Images)); err != nil {
-		return offer, disks, err
-	}
-	if err := r.checkImages(c, offer.Origin); err != nil {
-		return offer, disks, err
+	surroundingsErr := c.checkSurroundings(offer.Running, offer.Persistent, surroundings, slices.Concat(offer.ReadOnlyFiles, offer.Origin.Images))
+	if filesErr == nil && surroundingsErr == nil {
+		filesErr = r.checkImages(c, offer.Origin)
 	}
 	claimed := claimsOf(offer.Running, offer.Persistent)
-	if err := c.checkClaims(r.Rules, claimed, r.planned); err != nil {
+	err = Obstacles(
+		cmp.Or(runningErr, persistentErr),
+		c.checkOtherHost(platform),
+		c.checkCPU(platform),
+		c.checkAutostartOnce(offer.Origin),
+		checkNoSavedMemory(offer),
+		c.checkOwnsVariables(offer.Running, offer.Persistent),
+		filesErr,
+		surroundingsErr,
+		c.checkClaims(r.Rules, claimed, r.planned),
+	)
+	if err != nil {
 		return offer, disks, err
 	}
 	r.planned = append(r.planned, claimed)

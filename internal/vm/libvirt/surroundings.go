@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"net"
 	"os"
@@ -71,26 +72,44 @@ func (c *Conn) surroundingsOf(running, persistent string) (Surroundings, error) 
 	}
 }
 
-// checkSurroundings is for definitions that have been vetted. It passes over a backing file that
-// the caller proves by its contents, since each host may have its own copy of that.
+// withoutFiles returns the dependencies that can be looked up without touching any storage.
+func (s Surroundings) withoutFiles() Surroundings {
+	s = maps.Clone(s)
+	maps.DeleteFunc(s, func(name string, _ Properties) bool {
+		return slices.ContainsFunc(fileKinds, func(kind dependencyKind) bool { return strings.HasPrefix(name, string(kind)+" ") })
+	})
+	return s
+}
+
+// checkSurroundings names every dependency of vetted definitions that this host lacks. It passes over
+// a backing file that the caller proves by its contents, since each host may have its own copy of that.
 func (c *Conn) checkSurroundings(running, persistent string, source Surroundings, proved []File) error {
+	refused := map[string]bool{} // so that one which both definitions have is named once
 	return c.eachDependency(running, persistent, func(host surveyor, d dependency) error {
 		theirs, needed := source[d.String()]
-		if !needed || d.isBase && slices.ContainsFunc(proved, func(f File) bool { return f.Path == d.name && f.Digest != "" }) {
+		isProved := d.isBase && slices.ContainsFunc(proved, func(f File) bool { return f.Path == d.name && f.Digest != "" })
+		if !needed || isProved || refused[d.String()] {
 			return nil
 		}
-		ours, err := host.lookUp(d)
-		if isMissing(err) {
-			return fmt.Errorf("it has no %v, which the domain's definition names", d)
-		}
-		if err != nil {
-			return err
-		}
-		if flaw := d.compare(ours, theirs); flaw != "" {
-			return fmt.Errorf("its %v %s", d, flaw)
-		}
-		return nil
+		err := host.check(d, theirs)
+		refused[d.String()] = err != nil
+		return err
 	})
+}
+
+// check fails if this host lacks a dependency, or has it in a worse form than the source.
+func (s surveyor) check(d dependency, theirs Properties) error {
+	ours, err := s.lookUp(d)
+	if isMissing(err) {
+		return fmt.Errorf("it has no %v, which the domain's definition names", d)
+	}
+	if err != nil {
+		return err
+	}
+	if flaw := d.compare(ours, theirs); flaw != "" {
+		return fmt.Errorf("its %v %s", d, flaw)
+	}
+	return nil
 }
 
 // isMissing tells a lookup that has found nothing from one that has failed.
@@ -130,14 +149,14 @@ func (d dependency) compare(ours, theirs Properties) (flaw string) {
 	return ""
 }
 
+// eachDependency calls do for the dependencies of both definitions, and returns all its errors.
 func (c *Conn) eachDependency(running, persistent string, do func(surveyor, dependency) error) error {
-	if err := c.eachDependencyOf(running, true, do); err != nil {
-		return err
-	}
-	if err := c.eachDependencyOf(persistent, false, do); err != nil {
-		return fmt.Errorf("for the domain's next boot, %w; see `virsh dumpxml --inactive`", err)
-	}
-	return nil
+	return Obstacles(c.eachDependencyOf(running, true, do), c.eachDependencyOf(persistent, false, func(host surveyor, d dependency) error {
+		if err := do(host, d); err != nil {
+			return fmt.Errorf("for the domain's next boot, %w; see `virsh dumpxml --inactive`", err)
+		}
+		return nil
+	}))
 }
 
 func (c *Conn) eachDependencyOf(text string, running bool, do func(surveyor, dependency) error) error {
@@ -151,12 +170,11 @@ func (c *Conn) eachDependencyOf(text string, running bool, do func(surveyor, dep
 		return err
 	}
 	host := surveyor{c, user, definition, sync.OnceValues(func() ([]string, error) { return c.deviceModels(definition.platform()) })}
+	var failures []error
 	for _, d := range dependencies {
-		if err := do(host, d); err != nil {
-			return err
-		}
+		failures = append(failures, do(host, d))
 	}
-	return nil
+	return Obstacles(failures...)
 }
 
 // A surveyor looks up the dependencies of one definition on this host.
@@ -168,13 +186,14 @@ type surveyor struct {
 }
 
 func (s surveyor) lookUp(d dependency) (none Properties, err error) {
+	if slices.Contains(fileKinds, d.kind) {
+		return s.fileProperties(d)
+	}
 	switch d.kind {
 	case bridge, hostInterface:
 		return linkProperties(d.name, d.kind == bridge)
 	case virtualNetwork:
 		return s.networkProperties(d.name)
-	case plainFile, directory, firmware, optionROM, readOnlyDisk, writableDisk:
-		return s.fileProperties(d)
 	case secret:
 		return s.secretProperties(d.name)
 	}

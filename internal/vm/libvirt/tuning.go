@@ -13,9 +13,9 @@ const (
 	unlimitedBandwidth = 1 << 20
 )
 
-// maxDryRunBytes keeps a domain's Needs within the 64 KiB that a controller takes. The two
-// definitions of a domain from virt-install have about 14 KiB. Larger ones are checked only by the move.
-const maxDryRunBytes = 40 << 10
+// maxNeedsBytes keeps a domain's Needs within the 64 KiB that a controller takes. Those of a domain
+// from virt-install have about 20 KiB. maxUnpackedNeeds is twice the largest offer that a move can send.
+const maxNeedsBytes, maxUnpackedNeeds = 60 << 10, 4 << 20
 
 // subscribeWait is how long a hang-up waits for the daemon to answer a subscription to its events.
 const subscribeWait = 2 * time.Second

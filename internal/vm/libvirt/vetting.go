@@ -125,9 +125,6 @@ func (c *Conn) definitionsForDryRun(domain virt.Domain) (running, persistent []b
 		}
 		persistent = []byte(text)
 	}
-	if len(running)+len(persistent) > maxDryRunBytes {
-		return nil, nil, nil
-	}
 	return running, persistent, nil
 }
 

@@ -26,6 +26,11 @@ func (p Part) Set(name, value string) {
 	}
 }
 
+// Remove removes an attribute, if the part has it.
+func (p Part) Remove(name string) {
+	p.element.attributes = slices.DeleteFunc(p.element.attributes, func(a attribute) bool { return a.name == name })
+}
+
 // Replace takes out the children of that name, and adds another part instead, if that exists.
 func (p Part) Replace(name string, with Part) {
 	p.element.children = slices.DeleteFunc(p.element.children, func(child *element) bool { return child.name == name })
