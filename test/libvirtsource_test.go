@@ -42,8 +42,8 @@ func TestASourceCannotRunAProgramOnItsDestination(t *testing.T) {
 		virsh attach-device db /run/card.xml --live`, l.shared)
 	there.awaitRefusal("devices/interface/script", "domains-may-use")
 
-	// A source that lies says nothing of that in the dry run. So does one whose definition is this long.
-	here.sh("virsh desc db --live %s", strings.Repeat("x", 50_000))
+	// A source that lies says nothing of that in the dry run. So does one whose definition is this long, even compressed.
+	here.sh("virsh desc db --live $(head -c 60000 /dev/urandom | base64 -w0)")
 	moved := l.moveUntilRefused("devices/interface/script")
 	if user, err := there.attempt("cat /var/log/intruder"); err == nil {
 		t.Errorf("the source's program has run on the destination, as user %s. The move: %v", user, moved)
