@@ -35,7 +35,7 @@ func TestADrainThatTakesARackFromItsRolloutMarksTheHolds(t *testing.T) {
 	r.await("r1 is ready", func() bool { return r.stageInRollout("night", "r1") == ferryv1.RackSafe })
 	r.expect(0, "drain r1 --id pdu", "is safe to power off")
 	r.await("the hold says who has it", func() bool {
-		return slices.ContainsFunc(must.Get(r.ledger.Host(ctx, "r1h0")).Holds, func(h fleet.Hold) bool { return fleet.IsTakenOver(h.Reason) })
+		return slices.ContainsFunc(must.Get(r.ledger.Host(ctx, "r1h0")).Holds, func(h fleet.Hold) bool { return h.TakenOver })
 	})
 }
 

@@ -9,11 +9,15 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/daemon"
 )
 
 // SubmitJob starts a drain or a move, or says what it would do.
 func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*ferryv1.SubmitJobResponse, error) {
+	if req.GetOrder().GetRollout() != "" {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "only the controller sets `rollout`; leave it out")
+	}
 	if _, unknown := t.Jobs.Get(req.GetOrder().GetId()); unknown != nil {
 		began := time.Now()
 		if err := t.proof.CheckAllToMoveAreKnown(ctx, req.GetOrder().GetMove()); err != nil {

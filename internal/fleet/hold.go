@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -20,6 +19,25 @@ type Hold struct {
 	// AwaitsReturn means that the maintenance's VMs may be copied to the host, and moved there.
 	// A drain's hold also has it while an earlier order is still moving a VM to the host.
 	AwaitsReturn bool `json:"awaits_return,omitzero"`
+
+	RolloutMarks
+}
+
+// RolloutMarks say what rollouts have to do with a maintenance. Its holds carry them, because holds
+// outlast a restore, which may lose the records of the maintenance and of the rollout.
+type RolloutMarks struct {
+	Rollout   string `json:"rollout,omitzero"`    // the rollout that ordered the maintenance
+	TakenOver bool   `json:"taken_over,omitzero"` // another order has joined it, so it is not that rollout's to end
+	CommandOf string `json:"command_of,omitzero"` // the rollout whose command may run on its hosts
+}
+
+// With adds the marks that only other has. No mark is ever taken off a maintenance.
+func (m RolloutMarks) With(other RolloutMarks) RolloutMarks {
+	return RolloutMarks{
+		Rollout:   cmp.Or(m.Rollout, other.Rollout),
+		TakenOver: m.TakenOver || other.TakenOver,
+		CommandOf: cmp.Or(m.CommandOf, other.CommandOf),
+	}
 }
 
 // IsCordon reports whether the hold is `ferry cordon`'s, and no maintenance's.
@@ -30,38 +48,9 @@ func (h Hold) Same(other Hold) bool {
 	return h.Maintenance == other.Maintenance && h.Place == other.Place && h.Owner == other.Owner
 }
 
-// rolloutMark ends a hold's reason, before the name of a rollout whose command may run on the host. Holds
-// outlast a restore, which may lose the rollout's own record. The mark is no field of its own, because
-// an agent of the last release would drop that when it registers, and the store would refuse it.
-const rolloutMark = "; closed for the command of "
-
-// KeptFor returns the hold with a rollout's mark, or without any if the name is empty.
-func (h Hold) KeptFor(rollout string) Hold {
-	if h.Reason, _, _ = strings.Cut(h.Reason, rolloutMark); rollout != "" {
-		h.Reason += rolloutMark + rollout
-	}
-	return h
-}
-
-// Rollout names the rollout whose command may run on the host, if any.
-func (h Hold) Rollout() string {
-	_, rollout, _ := strings.Cut(h.Reason, rolloutMark)
-	return rollout
-}
-
-// RolloutReason begins the reason of each hold that a rollout makes.
-const RolloutReason = "rollout "
-
-// TakeoverMark is in a hold's reason once an operator's order has joined a rollout's maintenance. It is
-// in the reason for the same cause as rolloutMark.
-const TakeoverMark = "taken over from a rollout"
-
-// IsTakenOver reports whether a maintenance or a hold with this reason is no longer its rollout's to end.
-func IsTakenOver(reason string) bool { return strings.Contains(reason, TakeoverMark) }
-
 // IsKeptBy reports whether other is a version of the hold that has lost none of its marks.
 func (h Hold) IsKeptBy(other Hold) bool {
-	return h.Same(other) && (h.Rollout() == "" || other.Rollout() != "") && (!IsTakenOver(h.Reason) || IsTakenOver(other.Reason))
+	return h.Same(other) && other.With(h.RolloutMarks) == other.RolloutMarks
 }
 
 // String names the hold for an operator: "dana's cordon of r0h1 (bad DIMM)".

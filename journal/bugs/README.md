@@ -516,3 +516,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [K73: a restart of the store keeps a scheduled drain from running](bug-k73-a-restart-pauses-schedules.md) | Fixed. |
 | [Bug 1222: only Ferry had compression in the comparison with virsh](bug-1222-an-uncompressed-rival.md) | Fixed. |
 | [Bug 1231: the forwarder does not load before Linux 6.9](bug-1231-a-stack-too-large-for-old-kernels.md) | Fixed. |
+| [Bug 1211: the words of `--reason` steer a rollout](bug-1211-a-reason-steers-the-controller.md) | Fixed. |
+| [Bug 1214: a terminal that is cut off stops a rollout for good](bug-1214-a-late-success.md) | Fixed. |

@@ -86,7 +86,9 @@ type Order struct {
 	IgnoreSpread bool `protobuf:"varint,27,opt,name=ignore_spread,json=ignoreSpread,proto3" json:"ignore_spread,omitempty"`
 	// Set by the controller: the places that the order named, and that another order or an undrain has
 	// taken from its job. The job's outcome says nothing about them.
-	Dropped       []string `protobuf:"bytes,50,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []string `protobuf:"bytes,50,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// Set by the controller: the rollout that gave the order, if any.
+	Rollout       string `protobuf:"bytes,51,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *Order) GetDropped() []string {
 		return x.Dropped
 	}
 	return nil
+}
+
+func (x *Order) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
 }
 
 // A Job is an order, and what has come of it.
@@ -598,8 +607,14 @@ type Maintenance struct {
 	Paused bool `protobuf:"varint,18,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The racks and hosts that were named for `excluded`. A host that joins such a rack is avoided too.
 	ExcludedPlaces []string `protobuf:"bytes,19,rep,name=excluded_places,json=excludedPlaces,proto3" json:"excluded_places,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rollout that ordered it, if any.
+	Rollout string `protobuf:"bytes,20,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// Another order has joined it since, so that rollout will not end it.
+	TakenOver bool `protobuf:"varint,21,opt,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
+	// The record's format. Set only in the ledger's record.
+	Format        int32 `protobuf:"varint,22,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Maintenance) Reset() {
@@ -763,6 +778,27 @@ func (x *Maintenance) GetExcludedPlaces() []string {
 		return x.ExcludedPlaces
 	}
 	return nil
+}
+
+func (x *Maintenance) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *Maintenance) GetTakenOver() bool {
+	if x != nil {
+		return x.TakenOver
+	}
+	return false
+}
+
+func (x *Maintenance) GetFormat() int32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // A Preparation is the state of a job that copies ahead of a drain.
@@ -2251,7 +2287,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x05\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -2276,7 +2312,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05avoid\x18\x1a \x03(\tR\x05avoid\x12\x19\n" +
 	"\bif_stuck\x18( \x01(\tR\aifStuck\x12#\n" +
 	"\rignore_spread\x18\x1b \x01(\bR\fignoreSpread\x12\x18\n" +
-	"\adropped\x182 \x03(\tR\adropped\"\x8a\b\n" +
+	"\adropped\x182 \x03(\tR\adropped\x12\x18\n" +
+	"\arollout\x183 \x01(\tR\arollout\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -2303,7 +2340,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
 	"\x06serial\x18\x1e \x01(\x03R\x06serial\x12(\n" +
 	"\x10by_guessed_clock\x18\x1f \x01(\bR\x0ebyGuessedClock\x12B\n" +
-	"\x0fclock_corrected\x18  \x01(\v2\x19.google.protobuf.DurationR\x0eclockCorrected\"\x8a\x05\n" +
+	"\x0fclock_corrected\x18  \x01(\v2\x19.google.protobuf.DurationR\x0eclockCorrected\"\xdb\x05\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
@@ -2324,7 +2361,11 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\vincarnation\x18\x10 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\bexcluded\x18\x11 \x03(\tR\bexcluded\x12\x16\n" +
 	"\x06paused\x18\x12 \x01(\bR\x06paused\x12'\n" +
-	"\x0fexcluded_places\x18\x13 \x03(\tR\x0eexcludedPlaces\x1a8\n" +
+	"\x0fexcluded_places\x18\x13 \x03(\tR\x0eexcludedPlaces\x12\x18\n" +
+	"\arollout\x18\x14 \x01(\tR\arollout\x12\x1d\n" +
+	"\n" +
+	"taken_over\x18\x15 \x01(\bR\ttakenOver\x12\x16\n" +
+	"\x06format\x18\x16 \x01(\x05R\x06format\x1a8\n" +
 	"\n" +
 	"HomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -235,9 +235,11 @@ type Rollout struct {
 	// Why the rollout would have stopped, had it not been paused. Resuming it stops it for that reason.
 	StopReason string `protobuf:"bytes,23,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
 	// The first incarnation of the store under which this record was not known to be complete.
-	DoubtedUnder  string `protobuf:"bytes,24,opt,name=doubted_under,json=doubtedUnder,proto3" json:"doubted_under,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DoubtedUnder string `protobuf:"bytes,24,opt,name=doubted_under,json=doubtedUnder,proto3" json:"doubted_under,omitempty"`
+	// Nothing but failed racks has stopped it, so a late word from their commands may lift the stop.
+	StoppedByFailures bool `protobuf:"varint,25,opt,name=stopped_by_failures,json=stoppedByFailures,proto3" json:"stopped_by_failures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
@@ -436,6 +438,13 @@ func (x *Rollout) GetDoubtedUnder() string {
 		return x.DoubtedUnder
 	}
 	return ""
+}
+
+func (x *Rollout) GetStoppedByFailures() bool {
+	if x != nil {
+		return x.StoppedByFailures
+	}
+	return false
 }
 
 // A RolloutRack is one rack's part in a rollout.
@@ -1502,7 +1511,7 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	" \x01(\v2\x19.google.protobuf.DurationR\freturnWithin\x12&\n" +
 	"\fmax_failures\x18\v \x01(\x05H\x00R\vmaxFailures\x88\x01\x01\x12#\n" +
 	"\rcontrol_plane\x18\f \x03(\tR\fcontrolPlaneB\x0f\n" +
-	"\r_max_failures\"\xa7\b\n" +
+	"\r_max_failures\"\xd7\b\n" +
 	"\aRollout\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ferry.v1.RolloutOrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1530,7 +1539,8 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\fknown_deaths\x18\x16 \x01(\x05R\vknownDeaths\x12\x1f\n" +
 	"\vstop_reason\x18\x17 \x01(\tR\n" +
 	"stopReason\x12#\n" +
-	"\rdoubted_under\x18\x18 \x01(\tR\fdoubtedUnder\x1a:\n" +
+	"\rdoubted_under\x18\x18 \x01(\tR\fdoubtedUnder\x12.\n" +
+	"\x13stopped_by_failures\x18\x19 \x01(\bR\x11stoppedByFailures\x1a:\n" +
 	"\fKernelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a8\n" +

@@ -29,6 +29,10 @@ func Status(w io.Writer, maintenances []*ferryv1.Maintenance, hosts []*ferryv1.H
 		} else if m.Paused {
 			stage += ", paused"
 		}
+		reason := cmp.Or(m.Reason, "-")
+		if m.TakenOver {
+			reason += "; taken over from a rollout"
+		}
 		closed := "no"
 		if m.Held {
 			closed = Count(len(m.Hosts), "host")
@@ -37,7 +41,7 @@ func Status(w io.Writer, maintenances []*ferryv1.Maintenance, hosts []*ferryv1.H
 		if m.Opens != nil {
 			when = window(m.Opens, m.Closes)
 		}
-		t.row(m.Name, m.Place, stage, closed, m.Owner, cmp.Or(m.Job, "-"), when, cmp.Or(m.Reason, "-"))
+		t.row(m.Name, m.Place, stage, closed, m.Owner, cmp.Or(m.Job, "-"), when, reason)
 	}
 	for _, c := range cordons {
 		since := "-"

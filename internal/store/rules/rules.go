@@ -210,7 +210,7 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
-	case next.Cordoned != old.Cordoned || !slices.Equal(next.Holds, old.Holds) || next.Down != old.Down || !next.HasAgent():
+	case next.Cordoned != old.Cordoned || !slices.EqualFunc(old.Holds, next.Holds, keepsHold) || next.Down != old.Down || !next.HasAgent():
 		return errors.New("only an operator says that a host is cordoned, down, simulated or a third party")
 	case !next.Addr.Is4() || next.Addr.IsUnspecified() || next.Addr.IsMulticast():
 		return fmt.Errorf("a host needs an IPv4 unicast address, not %v", next.Addr)
@@ -232,6 +232,14 @@ func checkHost(name string, host versions[fleet.Host]) error {
 		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack, pod or uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
 	}
 	return nil
+}
+
+// keepsHold reports whether a host's write leaves a hold as it is. An agent of release 0.2.0 drops the
+// marks, which it does not know, and the leader then writes them again.
+func keepsHold(old, next fleet.Hold) bool {
+	unmarked := old
+	unmarked.RolloutMarks = fleet.RolloutMarks{}
+	return next == old || next == unmarked
 }
 
 // checkAgainstRecords makes the checks of a host's changes that need a read. It returns an

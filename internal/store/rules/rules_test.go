@@ -183,3 +183,23 @@ func BenchmarkCheckClaim(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(must.Get(json.Marshal(vm.Permit)))), "permit-bytes")
 }
+
+// An agent of release 0.2.0 registers with its holds as it has decoded them.
+func TestAHostMayDropAHoldsMarksAndChangeNothingElseOfIt(t *testing.T) {
+	heldWith := func(reason string, marks fleet.RolloutMarks) []byte {
+		h := fleet.Host{Name: "a", Addr: netip.MustParseAddr("10.0.0.1")}
+		h.SetHolds([]fleet.Hold{{Maintenance: "night.r0.1", Reason: reason, RolloutMarks: marks}})
+		return must.Get(json.Marshal(h))
+	}
+	marks := fleet.RolloutMarks{Rollout: "night", CommandOf: "night"}
+	for next, allowed := range map[string]bool{
+		string(heldWith("patch", marks)):                               true,
+		string(heldWith("patch", fleet.RolloutMarks{})):                true,
+		string(heldWith("patch", fleet.RolloutMarks{TakenOver: true})): false,
+		string(heldWith("other", fleet.RolloutMarks{})):                false,
+	} {
+		if _, err := Check(self, hostA, write(ledgerv1.HostPrefix+"a", heldWith("patch", marks), []byte(next))); (err == nil) != allowed {
+			t.Errorf("writing %s gives %v", next, err)
+		}
+	}
+}

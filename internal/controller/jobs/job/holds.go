@@ -222,7 +222,7 @@ func (s *State) KeepFor(rollout, place string, hosts []string, v *View) bool {
 		}
 	}
 	s.showHolds(v)
-	isMarked := func(hold fleet.Hold) bool { return hold.Rollout() == rollout }
+	isMarked := func(hold fleet.Hold) bool { return hold.CommandOf == rollout }
 	return !slices.ContainsFunc(hosts, func(host string) bool {
 		return slices.ContainsFunc(v.edits[host].Holds, isMarked) && !slices.ContainsFunc(v.edits[host].recorded, isMarked)
 	})
@@ -232,7 +232,7 @@ func (s *State) KeepFor(rollout, place string, hosts []string, v *View) bool {
 func (s *State) RolloutOf(place string, v *View) string {
 	s.showHolds(v) // which brings back a maintenance that the store has lost
 	for _, m := range s.book.Live() {
-		if rollout := m.Hold().Rollout(); m.Place == place && m.Held() && rollout != "" {
+		if rollout := m.Hold().CommandOf; m.Place == place && m.Held() && rollout != "" {
 			return rollout
 		}
 	}

@@ -81,7 +81,7 @@ func (s *State) Accept(j *Job, now time.Time) {
 			m.Enter(maintenance.Scheduled, false) // it has ended while the job was being planned
 		}
 		m.AddHosts(j.hostsByPlace[m.Place]...)
-		m.SetJob(j.ID(), j.Order.GetReason())
+		m.SetJob(j.ID(), j.Order.GetReason(), j.Order.GetRollout())
 		if len(j.Order.GetExclude()) > 0 {
 			m.Exclude(j.Order.Exclude, j.excluded)
 		}

@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -105,13 +104,15 @@ func (b *Book) Recover(host string, hold fleet.Hold) {
 	m := b.Named(hold.Maintenance)
 	if m == nil {
 		m = New(hold.Maintenance, hold.Place, hold.Owner, hold.Since)
-		m.SetJob("", hold.KeptFor("").Reason)
+		m.reason, m.changed = hold.Reason, true
 		b.Add(m)
 	}
-	if fleet.IsTakenOver(hold.Reason) && !fleet.IsTakenOver(m.reason) {
-		m.SetJob(m.job, hold.KeptFor("").Reason)
+	if marks := m.marks.With(m.marksOf(hold)); marks != m.marks {
+		if hold.TakenOver && !m.marks.TakenOver {
+			m.reason = hold.Reason // that of the order which took it over
+		}
+		m.marks, m.changed = marks, true
 	}
-	m.rollout = cmp.Or(m.rollout, hold.Rollout())
 	if !m.held && (m.stage == Scheduled || m.stage == Preparing) {
 		m.Enter(Draining, true)
 	}

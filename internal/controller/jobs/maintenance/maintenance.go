@@ -11,9 +11,9 @@
 package maintenance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -52,8 +52,8 @@ type Maintenance struct {
 	held    bool
 	job     string
 	notSafe string
-	rollout string            // see fleet.Hold; only the holds store it
-	homes   map[string]string // by VM
+	marks   fleet.RolloutMarks // only the holds store CommandOf
+	homes   map[string]string  // by VM
 
 	excluded       []string // hosts; replaced, never changed
 	excludedPlaces []string // as the operator named them; replaced, never changed
@@ -113,7 +113,7 @@ func (m *Maintenance) Stage() Stage { return m.stage }
 func (m *Maintenance) IsClear() bool { return m.stage == Safe || m.stage == InRollout }
 
 // KeepFor notes that a rollout's command may run on the hosts from now on.
-func (m *Maintenance) KeepFor(rollout string) { m.rollout = rollout }
+func (m *Maintenance) KeepFor(rollout string) { m.marks.CommandOf = rollout }
 
 // Held reports whether the maintenance keeps its hosts closed.
 func (m *Maintenance) Held() bool { return m.held }
@@ -126,14 +126,14 @@ func (m *Maintenance) Ended() bool {
 // Job is the id of the latest job that was accepted for the maintenance.
 func (m *Maintenance) Job() string { return m.job }
 
-// SetJob notes a job that has been accepted. An empty reason leaves the old one.
-func (m *Maintenance) SetJob(id, reason string) {
-	takesOver := fleet.IsTakenOver(m.reason) || strings.HasPrefix(m.reason, fleet.RolloutReason) && reason != m.reason
-	if m.job, m.changed = id, true; reason != "" {
-		m.reason = reason
-	}
-	if takesOver && !fleet.IsTakenOver(m.reason) {
-		m.reason += "; " + fleet.TakeoverMark
+// SetJob notes a job that has been accepted, and the rollout that ordered it, if any. An empty
+// reason leaves the old one.
+func (m *Maintenance) SetJob(id, reason, rollout string) {
+	m.job, m.reason, m.changed = id, cmp.Or(reason, m.reason), true
+	if m.marks.Rollout == "" {
+		m.marks.Rollout = rollout
+	} else if m.marks.Rollout != rollout {
+		m.marks.TakenOver = true
 	}
 }
 
@@ -190,7 +190,10 @@ func disprovesSafe(b *ferryv1.Blocker) bool {
 
 // Hold is what the maintenance puts on each of its hosts while it is Held.
 func (m *Maintenance) Hold() fleet.Hold {
-	return fleet.Hold{Maintenance: m.Name, Place: m.Place, Owner: m.Owner, Reason: m.reason, Since: m.Created, AwaitsReturn: m.stage == Returning}.KeptFor(m.rollout)
+	return fleet.Hold{
+		Maintenance: m.Name, Place: m.Place, Owner: m.Owner, Reason: m.reason, Since: m.Created,
+		AwaitsReturn: m.stage == Returning, RolloutMarks: m.marks,
+	}
 }
 
 // Summary describes the maintenance without its homes. What concerns its job, the caller adds.
@@ -198,19 +201,24 @@ func (m *Maintenance) Summary() *ferryv1.Maintenance {
 	return &ferryv1.Maintenance{
 		Name: m.Name, Place: m.Place, Stage: string(m.stage), Owner: m.Owner, Reason: m.reason, Created: timestamppb.New(m.Created),
 		Hosts: m.hosts, Held: m.held, Job: m.job, NotSafe: m.notSafe, Vms: int32(len(m.homes)), Excluded: m.excluded, ExcludedPlaces: m.excludedPlaces,
+		Rollout: m.marks.Rollout, TakenOver: m.marks.TakenOver,
 	}
 }
 
 func (m *Maintenance) record() *ferryv1.Maintenance {
 	record := m.Summary()
-	record.Homes = maps.Clone(m.homes)
+	record.Homes, record.Format = maps.Clone(m.homes), typedMarks
 	return record
 }
 
 func restore(record *ferryv1.Maintenance) *Maintenance {
 	m := New(record.Name, record.Place, record.Owner, record.Created.AsTime())
 	m.AddHosts(record.Hosts...)
-	m.SetJob(record.Job, record.Reason)
+	m.job, m.reason = record.Job, record.Reason
+	m.marks = fleet.RolloutMarks{Rollout: record.Rollout, TakenOver: record.TakenOver}
+	if record.Format < typedMarks {
+		m.migrateMarks()
+	}
 	m.Enter(Stage(record.Stage), record.Held)
 	m.Exclude(record.ExcludedPlaces, record.Excluded)
 	maps.Copy(m.homes, record.Homes)

@@ -143,8 +143,11 @@ func (s *State) followCommand(rack *ferryv1.RolloutRack) {
 // Release takes in how a claim's command has ended. A late word counts until an operator has dealt with the rack.
 func (s *State) Release(req *ferryv1.ReleaseRackRequest, v *View, now time.Time) {
 	s.look(v, now)
-	switch rack := s.Rack(req.Rack); {
+	rack := s.Rack(req.Rack)
+	wasGivenUp := rack.GetStage() == ferryv1.RackFailed
+	switch {
 	case s.Over() || rack.GetClaim() != req.Claim || rack.Stage != ferryv1.RackRunning && rack.Stage != ferryv1.RackFailed:
+		return
 	case req.Result == ferryv1.CommandSucceeded:
 		s.enter(rack, ferryv1.RackReturning, "")
 	case req.Result == ferryv1.CommandSkipped:
@@ -154,5 +157,8 @@ func (s *State) Release(req *ferryv1.ReleaseRackRequest, v *View, now time.Time)
 		s.fail(rack, "its command failed: "+req.Reason)
 	default:
 		rack.Reason = clip("its command failed: " + req.Reason)
+	}
+	if wasGivenUp && rack.Stage != ferryv1.RackFailed {
+		s.acquit(rack)
 	}
 }

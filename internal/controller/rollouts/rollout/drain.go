@@ -12,7 +12,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file follows a rack's jobs and its maintenance, until the rack is safe or is given up.
@@ -69,15 +68,16 @@ func (s *State) nextJobID(rack *ferryv1.RolloutRack) string {
 	}
 }
 
-// holdReason is the reason of a rollout's drains.
+// holdReason is what operators read as the reason of a rollout's drains.
 func holdReason(order *ferryv1.RolloutOrder) string {
-	return clip(strings.TrimSuffix(fleet.RolloutReason+order.Id+": "+order.Reason, ": "))
+	return clip(strings.TrimSuffix("rollout "+order.Id+": "+order.Reason, ": "))
 }
 
 // submit orders a rack's drain or its preparation.
 func (s *State) submit(rack *ferryv1.RolloutRack, id string) {
 	order := &ferryv1.Order{
-		Id: id, Drain: rack.Name, Prepare: id == rack.Preparation, Deadline: durationpb.New(s.Due.AsTime().Sub(s.now)), Reason: holdReason(s.Order),
+		Id: id, Drain: rack.Name, Prepare: id == rack.Preparation, Deadline: durationpb.New(s.Due.AsTime().Sub(s.now)),
+		Rollout: s.Order.Id, Reason: holdReason(s.Order),
 	}
 	for _, done := range s.RacksIn(ferryv1.RackDone) {
 		order.Prefer = append(order.Prefer, done.Name)
@@ -113,7 +113,7 @@ func (s *State) hasMaintenanceIn(rack *ferryv1.RolloutRack, stage maintenance.St
 
 // owns reports whether a maintenance is the one that this rollout has made for the rack.
 func (s *State) owns(rack *ferryv1.RolloutRack, m *ferryv1.Maintenance) bool {
-	return strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack)) && !fleet.IsTakenOver(m.Reason)
+	return m.Place == rack.Name && m.Rollout == s.Order.Id && !m.TakenOver
 }
 
 // mustReopen is for a rack on which nobody works. One that has no job is left to the operator.

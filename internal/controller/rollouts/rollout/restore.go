@@ -113,7 +113,8 @@ func (s *State) keepClosedForCommand(rack *ferryv1.RolloutRack) {
 		return
 	}
 	rack.Job, rack.EarlierMoves, notes.notBefore = s.nextJobID(rack), rack.Moves, s.now.Add(retryDelay)
-	s.do(Action{Kind: Submit, Rack: rack.Name, Job: rack.Job, Order: &ferryv1.Order{Id: rack.Job, Drain: rack.Name, Partial: true, Reason: holdReason(s.Order)}})
+	order := &ferryv1.Order{Id: rack.Job, Drain: rack.Name, Partial: true, Rollout: s.Order.Id, Reason: holdReason(s.Order)}
+	s.do(Action{Kind: Submit, Rack: rack.Name, Job: rack.Job, Order: order})
 }
 
 // ShowsEveryClaim reports whether a record is sure to say so if a command runs in the rack.

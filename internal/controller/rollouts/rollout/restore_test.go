@@ -81,7 +81,7 @@ func TestARackThatWasTakenOverStaysClosedAfterARestore(t *testing.T) {
 	w.command = func(string) string { return "" }
 	w.start(&order{}).reachRack("r0", ferryv1.RackSafe)
 	backup := proto.CloneOf(w.Rollout)
-	w.v.Maintenances[0].Job, w.v.Maintenances[0].Reason = "", "new PDU; "+fleet.TakeoverMark
+	w.v.Maintenances[0].Job, w.v.Maintenances[0].TakenOver = "", true
 	w.restore(backup)
 	w.steer(ferryv1.SteerCancel)
 	w.until("the end", w.Over)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -22,37 +23,86 @@ func (s *State) countFailures(rack *ferryv1.RolloutRack, hosts int, reason strin
 	s.Failures += int32(hosts)
 	switch {
 	case len(s.RacksIn(ferryv1.RackDone)) == 0 && 100*hosts > canaryToleratedPercent*len(rack.Hosts):
-		s.stop(fmt.Sprintf("the canary, %s, has failed: %s", rack.Name, reason))
+		s.stopForFailures(fmt.Sprintf("the canary, %s, has failed: %s", rack.Name, reason))
 	case s.Failures > s.Order.GetMaxFailures():
-		s.stop(fmt.Sprintf("%d hosts have failed, and --max-failures is %d; the last were in %s", s.Failures, s.Order.GetMaxFailures(), rack.Name))
+		s.stopForFailures(fmt.Sprintf("%d hosts have failed, and --max-failures is %d; the last were in %s", s.Failures, s.Order.GetMaxFailures(), rack.Name))
 	}
 }
 
-// stop leaves a paused rollout paused, since its drains would go on otherwise. The stop comes when the pause ends.
+// stop stops the rollout until an operator resumes it. That outranks a stop for failures, which could be lifted.
 func (s *State) stop(reason string) {
+	s.liftStopForFailures()
+	s.enterStop(reason)
+}
+
+// stopForFailures stops the rollout until an operator resumes it, or its failed racks turn out to be sound.
+func (s *State) stopForFailures(reason string) {
+	if s.enterStop(reason) {
+		s.StoppedByFailures = true
+	}
+}
+
+// enterStop reports whether the rollout was yet to stop. It leaves a paused rollout paused, since its
+// drains would go on otherwise. The stop then comes when the pause ends.
+func (s *State) enterStop(reason string) bool {
 	switch {
 	case s.mayBeginWork():
 		s.Stage, s.Reason = ferryv1.RolloutStopped, reason
 	case s.Stage == ferryv1.RolloutPaused && s.StopReason == "":
 		s.StopReason = reason
 		s.pause(s.Reason)
+	default:
+		return false
 	}
+	return true
 }
+
+// liftStopForFailures takes back what stopForFailures did, and reports whether there was such a stop.
+func (s *State) liftStopForFailures() bool {
+	switch {
+	case !s.StoppedByFailures || s.isWindingDown():
+		return false
+	case s.Stage == ferryv1.RolloutPaused:
+		s.Reason, s.StopReason = strings.TrimSuffix(s.Reason, besides+s.StopReason), ""
+	default:
+		s.Stage, s.Reason = ferryv1.Running, ""
+	}
+	s.StoppedByFailures = false
+	return true
+}
+
+// acquit takes back the failure of a rack whose command had only been given up for lost. The rollout
+// goes on, unless the failures that are left would stop it too.
+func (s *State) acquit(rack *ferryv1.RolloutRack) {
+	s.Failures = max(s.Failures-int32(len(rack.Hosts)), 0)
+	if !s.liftStopForFailures() {
+		return
+	}
+	if s.Failures > s.Order.GetMaxFailures() {
+		s.stopForFailures(fmt.Sprintf("%d hosts have failed, and --max-failures is %d", s.Failures, s.Order.GetMaxFailures()))
+	} else if s.Failures > 0 && len(s.RacksIn(ferryv1.RackDone)) == 0 {
+		s.stopForFailures(fmt.Sprintf("%d hosts have failed before any rack was done", s.Failures))
+	}
+	s.stopIfBudgetIsSpent()
+}
+
+// besides comes between the reasons for a pause and for the stop that is to follow it.
+const besides = "; besides, "
 
 func (s *State) pause(reason string) {
 	if s.Stage == ferryv1.RolloutStopped {
 		s.StopReason = s.Reason
 	}
 	if s.Stage, s.Reason = ferryv1.RolloutPaused, reason; s.StopReason != "" {
-		s.Reason += "; besides, " + s.StopReason
+		s.Reason += besides + s.StopReason
 	}
 }
 
 func (s *State) endPause() {
 	reason := s.StopReason
-	if s.Stage, s.Reason, s.StopReason = ferryv1.Running, "", ""; reason != "" {
-		s.stop(reason)
-	}
+	s.Stage, s.Reason, s.StopReason = ferryv1.Running, "", ""
+	isStopped := reason != "" && s.enterStop(reason)
+	s.StoppedByFailures = s.StoppedByFailures && isStopped
 }
 
 func (s *State) stopIfBudgetIsSpent() {
@@ -64,7 +114,7 @@ func (s *State) stopIfBudgetIsSpent() {
 		return !s.holdsControlPlane(rack) || !slices.ContainsFunc(failed, s.holdsControlPlane)
 	}
 	if queue := s.queue(); len(failed) >= s.budget() || len(s.inProgress()) == 0 && len(queue) > 0 && !slices.ContainsFunc(queue, mayBegin) {
-		s.stop(fmt.Sprintf("no more racks may be closed beside %s, which has failed: %s", failed[0].Name, failed[0].Reason))
+		s.stopForFailures(fmt.Sprintf("no more racks may be closed beside %s, which has failed: %s", failed[0].Name, failed[0].Reason))
 	}
 }
 

@@ -108,7 +108,7 @@ func (w *world) submit(order *ferryv1.Order) *ferryv1.Job {
 		return job
 	}
 	w.undrain(order.Drain)
-	w.v.Maintenances = append(w.v.Maintenances, &ferryv1.Maintenance{Name: order.Id, Job: order.Id, Place: order.Drain, Reason: order.Reason, Held: true})
+	w.v.Maintenances = append(w.v.Maintenances, &ferryv1.Maintenance{Name: order.Id, Job: order.Id, Place: order.Drain, Rollout: order.Rollout, Reason: order.Reason, Held: true})
 	w.mostClosed = max(w.mostClosed, len(w.v.Maintenances))
 	w.after(drainTime+w.delay, func() {
 		if job.Outcome == "" {
