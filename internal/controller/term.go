@@ -121,6 +121,10 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	if err := cmp.Or(err, t.proof.InheritVouched(ctx), t.Checkpoints.InheritPlans(inherited.Count)); err != nil {
 		return err
 	}
+	// The ledger may have lost the racks' cordons, or be from before those had a record.
+	if err := cmp.Or(c.ledger.PutCordons(ctx, c.fleet.Cordons()), c.fleet.Sync(ctx)); err != nil {
+		return err
+	}
 	c.fleet.BeginTerm(inherited.Incarnation, inherited.Count)
 	c.fleet.NoteReserved(inherited.Reserved)
 	c.fleet.TakeOverClock(ctx)

@@ -63,18 +63,7 @@ func (c *Client) RegisterHost(ctx context.Context, hosts ...fleet.Host) error {
 // 500 change all or none.
 func (c *Client) UpdateHosts(ctx context.Context, names []string, edit func(*fleet.Host)) error {
 	for names := range slices.Chunk(names, batch) {
-		keys := make([]string, len(names))
-		for i, name := range names {
-			keys[i] = ledgerv1.HostPrefix + name
-		}
-		err := c.update(ctx, keys, func(i int, value []byte) ([]byte, error) {
-			if len(value) == 0 {
-				return nil, fmt.Errorf("%s: %w", names[i], ErrNoHost)
-			}
-			host, err := decode[fleet.Host](keys[i], value)
-			edit(&host)
-			return encode(host), err
-		})
+		err := c.update(ctx, hostKeys(names), func(i int, value []byte) ([]byte, error) { return editHost(names[i], value, edit) })
 		if err != nil {
 			return fmt.Errorf("update hosts: %w", err)
 		}
@@ -82,7 +71,30 @@ func (c *Client) UpdateHosts(ctx context.Context, names []string, edit func(*fle
 	return nil
 }
 
+func hostKeys(names []string) (keys []string) {
+	for _, name := range names {
+		keys = append(keys, ledgerv1.HostPrefix+name)
+	}
+	return keys
+}
+
+func editHost(name string, value []byte, edit func(*fleet.Host)) ([]byte, error) {
+	if len(value) == 0 {
+		return nil, fmt.Errorf("%s: %w", name, ErrNoHost)
+	}
+	host, err := decode[fleet.Host](ledgerv1.HostPrefix+name, value)
+	edit(&host)
+	return encode(host), err
+}
+
 // RemoveHost forgets a host.
 func (c *Client) RemoveHost(ctx context.Context, name string) error {
-	return c.set(ctx, ledgerv1.HostPrefix+name, nil)
+	err := c.updateTogether(ctx, []string{ledgerv1.HostPrefix + name, cordonsKey}, func(values [][]byte) error {
+		values[0], values[1] = nil, editCordons(values[1], func(cordons *fleet.RackCordons) { cordons.ForgetHost(name) })
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("remove %s: %w", name, err)
+	}
+	return nil
 }

@@ -28,6 +28,7 @@ type Update struct {
 	Floor        *Floor // nil if it has not changed, or if a Reset finds none
 	Hosts        []fleet.Host
 	RemovedHosts []string
+	Cordons      *fleet.RackCordons // nil if they have not changed, or if a Reset finds none
 }
 
 // A Mirror hands on every change to VMs, tombstones and hosts, in order, to a
@@ -45,7 +46,7 @@ type Mirror struct {
 
 // Mirror returns a mirror whose Run calls apply, one update at a time.
 func (c *Client) Mirror(apply func(Update)) *Mirror {
-	return c.mirror(apply, ledgerv1.FloorKey, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
+	return c.mirror(apply, cordonsKey, ledgerv1.FloorKey, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
 }
 
 // FollowHosts runs a mirror of the hosts alone, until ctx ends. Agents must not
@@ -132,6 +133,8 @@ func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
 			u.RemovedHosts = append(u.RemovedHosts, name)
 		case table+"/" == ledgerv1.HostPrefix:
 			hosts = append(hosts, record)
+		case record.Key == cordonsKey:
+			u.Cordons = new(cordonsIn(record.Value))
 		case record.Key == ledgerv1.FloorKey:
 			u.Floor = new(floorIn(record.Value))
 		case table+"/" == ledgerv1.TombstonePrefix && !gone:

@@ -93,15 +93,31 @@ func made(changes []*ledgerv1.Change, found []*ledgerv1.Record) bool {
 // uncordoned has its first value again, and a late duplicate must not match.
 // Nor must one that created a record which has since been deleted.
 func (c *Client) update(ctx context.Context, keys []string, edit func(i int, old []byte) ([]byte, error)) error {
+	return c.updateTogether(ctx, keys, func(values [][]byte) (err error) {
+		for i, old := range values {
+			if values[i], err = edit(i, old); err != nil {
+				break
+			}
+		}
+		return err
+	})
+}
+
+// updateTogether is update for an edit that needs all the values at once, and replaces them in the slice.
+func (c *Client) updateTogether(ctx context.Context, keys []string, edit func(values [][]byte) error) error {
 	hedge := hedgeFor(len(keys))
 	found, err := c.read(ctx, hedge, keys...)
 	for found != nil {
+		values := make([][]byte, len(keys))
+		for i, old := range found.Records {
+			values[i] = old.Value
+		}
+		if err := edit(values); err != nil {
+			return err
+		}
 		changes := make([]*ledgerv1.Change, len(keys))
 		for i, old := range found.Records {
-			value, err := edit(i, old.Value)
-			if err != nil {
-				return err
-			}
+			value := values[i]
 			if len(old.Value) == 0 && len(value) > 0 {
 				old = &ledgerv1.Record{Key: old.Key, Revision: found.Revision}
 			}

@@ -481,7 +481,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 994: a host refuses to boot its own transient domain](bug-994-a-hosts-own-transient-domain.md) | Fixed. |
 | [Bug 995: a replaced base is taken for a replaced CD](bug-995-a-base-taken-for-a-cd.md) | Fixed. |
 | [Bug 996: a retired controller's name holds up local disks](bug-996-a-retired-controllers-name.md) | Open. |
-| [Bug 997: a standby that was cut off cordons a host again](bug-997-an-uncordon-is-undone.md) | Open. |
+| [Bug 997: a standby that was cut off cordons a host again](bug-997-an-uncordon-is-undone.md) | Fixed. |
 | [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
 | [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
 | [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
@@ -504,7 +504,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1063: a viewer reads a rollout's command at the store](bug-1063-a-command-in-the-store.md) | Fixed. |
 | [Bug 1080: a cordoned rack takes VMs once a host joins it](bug-1080-a-host-joins-a-cordoned-rack.md) | Fixed. |
 | [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed in part. |
-| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
+| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Fixed. |
 | [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
 | [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
 | [Bug 1210: a drain shuts VMs down, and only then queues for their disks](bug-1210-off-while-it-queues.md) | Fixed. |

@@ -191,21 +191,21 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 	}
 	incarnation := r.Fleet.Incarnation()
 	now := time.Now().UTC()
-	mark := func(h *fleet.Host) {
+	mark := func(h *fleet.Host, cordons *fleet.RackCordons) {
 		for _, place := range req.Targets {
 			switch {
 			case req.Cordoned == nil || !h.Named(place):
 			case *req.Cordoned:
-				h.Cordon(fleet.Hold{Place: place, Owner: owner, Reason: req.Reason, Since: now})
+				cordons.Cordon(h, fleet.Hold{Place: place, Owner: owner, Reason: req.Reason, Since: now})
 			default:
-				h.Uncordon(place)
+				cordons.Uncordon(h, place)
 			}
 		}
 		if req.Down != nil {
 			h.Down = *req.Down
 		}
 	}
-	if err := r.Ledger.UpdateHosts(ctx, inventory.Names(hosts), mark); err != nil {
+	if err := r.Ledger.UpdateHolds(ctx, inventory.Names(hosts), mark); err != nil {
 		return nil, err
 	}
 	described, err := r.describeChangedHosts(ctx, inventory.Names(hosts), req.GetDown())

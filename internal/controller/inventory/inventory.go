@@ -52,7 +52,8 @@ type Inventory struct {
 	handingOver   map[*fleet.VM]bool
 	arrived       map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts         map[string]*host
-	owedCordons   map[string][]fleet.Hold             // by host: see reviseOwedCordons
+	cordonRecord  fleet.RackCordons                   // the latest that any incarnation has had
+	cordons       fleet.RackCordons                   // those of its cordons that are in force
 	restarts      map[string]string                   // by VM: see ReserveForRestart
 	growths       map[string]lifecycle.Growth         // by VM: see ReserveGrowth
 	boots         map[string]map[string]boot          // by host and VM
@@ -138,7 +139,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 		edited: map[string]uint32{}, spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
 	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}
-	inv.restarts, inv.owedCordons = map[string]string{}, map[string][]fleet.Hold{}
+	inv.restarts = map[string]string{}
 	inv.boots, inv.growths = map[string]map[string]boot{}, map[string]lifecycle.Growth{}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -160,7 +161,6 @@ func (inv *Inventory) apply(u ledger.Update) {
 	defer inv.notify()
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
-	joiners := inv.joinersOf(u)
 	if u.Reset {
 		inv.reset(u.Incarnation)
 	}
@@ -186,8 +186,8 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.host(name).pulse.end()
 		inv.feed.noteHost(name, true)
 	}
-	if len(u.Hosts)+len(u.RemovedHosts) > 0 {
-		inv.reviseOwedCordons(joiners)
+	if len(u.Hosts)+len(u.RemovedHosts) > 0 || u.Reset || u.Cordons != nil {
+		inv.reviseCordons(u.Cordons)
 	}
 	for _, name := range u.DeletedVMs {
 		inv.noteDeparture(name, fleet.VM{}, u.Reset)

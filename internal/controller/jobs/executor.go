@@ -192,7 +192,14 @@ func (r *Runner) openWindow(j *job.Job) {
 
 func (r *Runner) editHosts(edits map[string]job.HostEdit) {
 	hosts := slices.Sorted(maps.Keys(edits))
-	err := r.ledger.UpdateHosts(r.term, hosts, func(h *fleet.Host) { edits[h.Name].Apply(h) })
+	err := r.ledger.UpdateHolds(r.term, hosts, func(h *fleet.Host, cordons *fleet.RackCordons) {
+		isLifted := func(hold fleet.Hold) bool { // as a rack's cordon may be, since the edit was made
+			return !r.fleet.HasLost(h.Name, hold) && !slices.ContainsFunc(cordons.OwedTo(*h), hold.Same)
+		}
+		edit := edits[h.Name]
+		edit.Lost = slices.DeleteFunc(slices.Clone(edit.Lost), isLifted)
+		edit.Apply(h)
+	})
 	if err == nil {
 		err = r.fleet.Sync(r.term)
 	}
