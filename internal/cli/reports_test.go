@@ -3,6 +3,8 @@ package cli
 import (
 	"strings"
 	"testing"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 )
 
 // strandMovedVM restarts the reflectors, and the store by that means, while a host with a moved VM is dead.
@@ -66,4 +68,15 @@ func TestARepeatedDrainIsRefusedIfItWouldIgnoreItsDeadlineOrItsCap(t *testing.T)
 	}
 	r.expect(0, "drain r0 --id night --deadline 2m")
 	r.expect(0, "drain r0 --id night")
+}
+
+func TestAScheduleIsAtRiskIfADomainWouldKeepItsHostUnsafe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0h0 --at 3h --id night --detach")
+	r.expectNot(0, "status", "AT RISK")
+	r.unmanaged.Store("r0h1", []*agentv1.UnmanagedDomain{{Name: "new", Uuid: firstUUID}})
+	r.expect(3, "host check r0h1 --wait 0", "libvirt runs the domain new")
+	r.expect(0, "drain r0h1 --at 5h --id morning --detach")
+	r.expect(0, "status", "AT RISK", "libvirt runs the domain new")
 }

@@ -446,6 +446,9 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 		described.MissedWrite = held.GetMissedWrite() || held.GetDamaged()
 		described.DisksCameFrom = sourceOfArrivedDisks(h.report.UnsettledDisks, vm.Name)
 	}
+	if h := inv.hosts[vm.Host]; h != nil {
+		described.HostAskedAt = h.report.Asked
+	}
 	described.DisksUnsettled = inv.hosts[vm.Host].hasUnsettledDisks(vm.Name)
 	if h := inv.hosts[vm.Host]; h != nil && vm.Move.UnderWay() && h.report.Answered() {
 		described.Released = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Released

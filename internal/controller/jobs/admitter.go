@@ -230,9 +230,7 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 	if err := checkFits(draft); err != nil {
 		return err
 	}
-	if draft.Order.DryRun {
-		r.awaitSourcesOfDisks(draft)
-	}
+	r.awaitSourcesOfDisks(draft)
 	pending := job.NewAdmission(draft)
 	r.with(func(s *job.State, _ time.Time) {
 		s.AddPreparedExtras(draft)

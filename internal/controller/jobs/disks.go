@@ -33,8 +33,12 @@ func driveOf(d *agentv1.Drive) plan.Drive {
 	}
 }
 
-// agentRestartTime is how long a dry run waits for an agent that has just fallen silent. It is a guess.
-const agentRestartTime = 10 * time.Second
+// An order waits up to agentRestartTime for an agent that has just fallen silent, and for no more than
+// its window divided by agentRestartDivisor. Both are guesses.
+const (
+	agentRestartTime    = 10 * time.Second
+	agentRestartDivisor = 4
+)
 
 // awaitSourcesOfDisks lets agents that are restarting come back. Only a guest's own host can say whether its disk moves.
 func (r *Runner) awaitSourcesOfDisks(draft *job.Job) {
@@ -44,7 +48,11 @@ func (r *Runner) awaitSourcesOfDisks(draft *job.Job) {
 			sources[t.From] = true
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.term, agentRestartTime)
+	patience := agentRestartTime
+	if !draft.Order.DryRun {
+		patience = min(patience, draft.Order.WindowLength()/agentRestartDivisor)
+	}
+	ctx, cancel := context.WithTimeout(r.term, patience)
 	defer cancel()
 	wait.Do(slices.Sorted(maps.Keys(sources)), func(name string) {
 		for asked := false; ; asked = true {

@@ -304,7 +304,7 @@ func TestAJobDoesNotTakeARestoredRecordsWordForWhereItsVMIs(t *testing.T) {
 		s.elect()
 
 		s.submit(&ferryv1.Order{Id: "first", Move: []string{"a"}, Deadline: durationpb.New(time.Second)})
-		if from := s.expect("first", ferryv1.Aborted).Moves[0].From; from != "" {
+		if from := s.expect("first", ferryv1.Unknown).Moves[0].From; from != "" {
 			t.Errorf("it is said to have stayed on %s, and nobody knows", from)
 		}
 

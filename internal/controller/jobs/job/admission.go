@@ -239,6 +239,9 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		}
 	}
 	j.Plan.Unmanaged = j.Plan.Unmanaged[:min(len(j.Plan.Unmanaged), maxUnmanagedListed)]
+	if j.Scheduled() && !j.Partial && len(j.Plan.Unmanaged) > 0 {
+		j.risk = cmp.Or(j.risk, j.Plan.Unmanaged[0]) // the drain would run, but its place would not be safe
+	}
 	if j.Ahead {
 		j.PlanPreparation(t.drainNow, t.drainOncePrepared)
 	}

@@ -13,6 +13,7 @@
 //	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
 //	racks.go                          the hosts that join a rack which is held or excluded
+//	outcome.go                        what has come of a job, and of the VMs that it has not moved
 //	clock.go                          the windows of a leader that has yet to learn the time
 //	describe.go                       the API's messages, which are also what the ledger stores
 //
@@ -71,6 +72,8 @@ type Job struct {
 	course       course // when the last turn began; zero before the job's first
 	isShown      bool   // the present turn has been shown all of its VMs and hosts
 	wantsShowing bool   // the next turn is to be
+
+	sourcesAskedAt time.Time // see confirmAborts
 
 	Outcome  Outcome // empty until it has ended
 	Ended    time.Time
@@ -228,33 +231,4 @@ func (j *Job) RevivableFor(now time.Time) time.Duration {
 		return 0
 	}
 	return j.Cutoff().Sub(now)
-}
-
-// Result is the outcome of a job whose tasks are all over.
-func (j *Job) Result() Outcome {
-	ended := map[TaskState]int{}
-	for _, t := range j.Tasks {
-		if isUnharmed := t.State == TaskCommitted || t.State == TaskAborted; t.MakesRoom && isUnharmed {
-			ended[TaskSkipped]++
-		} else {
-			ended[t.State]++
-		}
-	}
-	moved := ended[TaskCommitted]
-	wanted := len(j.Tasks) - ended[TaskSkipped]
-	switch {
-	case moved == wanted && j.IsDrain():
-		return JobDrained
-	case moved == wanted:
-		return JobCommitted
-	case moved > 0 || j.IsDrain():
-		return JobPartial
-	case ended[TaskLost] > 0: // "aborted" would say that the VM runs where it was
-		return JobLost
-	case ended[TaskInDoubt] > 0:
-		return JobInDoubt
-	case ended[TaskUnknown] > 0:
-		return JobUnknown
-	}
-	return JobAborted
 }

@@ -156,10 +156,10 @@ func (s *State) reviewAttempt(task *Task, t turn) {
 	if a.Orphaned() && vm.State == ferryv1.Lost {
 		lost := trace.Report{Outcome: trace.Lost, Reason: a.LostReason()}
 		s.out.add(MoveLost{name, a.ID, lost})
-		s.revise(task, lost)
+		s.revise(task, a, lost)
 	}
 	if vm.State == ferryv1.InDoubt && (task.State == TaskAborted || task.State == TaskUnknown) {
-		s.revise(task, trace.Report{Outcome: trace.InDoubt, Reason: a.Outcome(evidence).Reason})
+		s.revise(task, a, trace.Report{Outcome: trace.InDoubt, Reason: a.Outcome(evidence).Reason})
 	}
 
 	if reason := s.cancelReason(task, s.next(name), t); reason != "" {
@@ -184,13 +184,9 @@ func (s *State) reviewAttempt(task *Task, t turn) {
 	case attempt.Unsettled:
 		s.commit(task) // its memory stays booked, and a drain waits for the ledger
 	case attempt.Overdue:
-		s.out.finish(task, TaskState(outcome.State), outcome.Reason)
+		s.giveUp(task, TaskState(outcome.State), outcome.Reason)
 	case attempt.Stuck:
 		s.failIfStuck(task, TaskState(outcome.State), outcome.Reason, t)
-	}
-	if from := t.view.Fleet[a.From]; task.State == TaskAborted && !j.Ahead && !a.HasLastWord() && from != nil && from.Silent {
-		// "Aborted" says that the VM runs on its source, which may have lost power. revise corrects this later.
-		task.SetState(TaskUnknown, mayHaveDiedOn(a.From))
 	}
 }
 
@@ -262,7 +258,7 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	}
 	switch {
 	case t.Over():
-		s.revise(t, report)
+		s.revise(t, a, report)
 	case report.Outcome == trace.Moved:
 		s.commit(t)
 	case report.Outcome == trace.Lost:
@@ -275,7 +271,7 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 
 // revise corrects a task that had to be given its last state before its attempt had ended, so
 // that the history says what the events do.
-func (s *State) revise(t *Task, report trace.Report) {
+func (s *State) revise(t *Task, a *attempt.Attempt, report trace.Report) {
 	j := t.Parent
 	if !t.Over() || t.State == TaskLost || j.Ahead || j.ID() == "" {
 		return
@@ -294,8 +290,10 @@ func (s *State) revise(t *Task, report trace.Report) {
 		t.To = ""
 	case report.Outcome == trace.Unknown:
 		return
-	default:
+	case a.HasLastWord():
 		s.out.finish(t, TaskAborted, report.Reason)
+	default: // only the ledger says that the move has ended
+		s.abort(t, report.Reason)
 	}
 	s.reviseOutcome(j)
 }

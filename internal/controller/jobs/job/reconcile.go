@@ -171,6 +171,13 @@ func (s *State) endIfDone(j *Job, t turn) bool {
 		s.out.add(TurnAgain{})
 		return false
 	}
+	if !s.confirmAborts(j, t.now) {
+		j.wantsShowing = true
+		return false
+	}
+	if outcome == JobAborted {
+		outcome = j.Result()
+	}
 	if j.Scheduled() && outcome != JobCancelled && outcome != JobTakenOver {
 		j.Holdup = j.whyMissed()
 	}

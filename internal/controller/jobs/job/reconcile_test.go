@@ -31,6 +31,8 @@ type story struct {
 	job   *Job
 	task  *Task
 
+	pollsHang bool // no poll of the VM's host ends
+
 	booting map[string]string     // see View
 	probed  map[string]fleet.Rate // what probes find, by destination; without it they cannot be made
 }
@@ -75,6 +77,9 @@ func newStory(order *ferryv1.Order) *story {
 }
 
 func (s *story) view() *View {
+	if !s.pollsHang {
+		s.vm.HostAskedAt = s.now
+	}
 	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}, Restarting: map[string]string{}, Booting: s.booting}
 	if to := s.hosts[s.vm.Move.To]; to != nil && to.Silent {
 		v.Destinations = map[string]attempt.Destination{"a": {Silent: true, PolledAt: s.now}}

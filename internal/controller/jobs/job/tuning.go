@@ -68,6 +68,10 @@ const (
 	// should be enough for an agent to restart.
 	blockedTimeout = 10 * time.Second
 
+	// confirmTimeout is how long a job's end waits for a source to say that it still runs a VM. It is
+	// twice the time that a poll may take.
+	confirmTimeout = 2 * time.Second
+
 	// lostVMTimeout is how long a VM must have been missing from its host. A VM that is
 	// booting looks the same as one that is lost.
 	lostVMTimeout = 2 * time.Second

@@ -105,6 +105,9 @@ type VM struct {
 	// RunsOnHost means that Host has said so, since the record last changed.
 	RunsOnHost bool
 
+	// HostAskedAt is when Host was last asked what it runs.
+	HostAskedAt time.Time
+
 	// Released means that Host answers, and last said that its copy is released, and so paused.
 	Released bool
 

@@ -71,7 +71,7 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 	case task.SatisfiedBy(here.Host):
 		s.endWithoutMove(task, vm, t)
 	case task.whyNoHostIsLeft(t.view) != "":
-		s.abortWaiting(task, task.whyNoHostIsLeft(t.view))
+		s.abort(task, task.whyNoHostIsLeft(t.view))
 	case s.whyNotHome(task, t.view) == "":
 		s.prepare(task, vm, t)
 	case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:
@@ -178,10 +178,13 @@ func (s *State) mightPauseWithItsGroup(task *Task) bool {
 // failIfStuck marks a task as blocked, and ends it in that state once it has been blocked
 // for too long. A drain or a return waits until its deadline for a host to come back, and any job
 // does so to learn an outcome. None waits for a VM that is lost or in doubt, nor for a source that
-// the operator has declared down.
+// the operator has declared down, nor for room that it no longer needs.
 func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
-	worthWaiting := state == TaskUnknown || state == TaskAborted && !task.Parent.byHand() && !task.MakesRoom
+	worthWaiting := state == TaskUnknown || state == TaskAborted && !task.Parent.byHand()
+	if task.MakesRoom {
+		worthWaiting = state == TaskUnknown && task.Parent.hasWorkLeft()
+	}
 	if from := t.view.Fleet[task.From]; worthWaiting && from != nil && !from.Down {
 		return
 	}
@@ -192,11 +195,7 @@ func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) 
 	if t.now.Sub(task.BlockedSince) <= timeout {
 		return
 	}
-	if state == TaskAborted {
-		s.abortWaiting(task, reason)
-	} else {
-		s.out.finish(task, state, reason)
-	}
+	s.giveUp(task, state, reason)
 }
 
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.
@@ -223,7 +222,7 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	} else if !task.Profiled && task.From != "" {
 		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"
 	}
-	s.abortWaiting(task, cmp.Or(task.Reason, reason))
+	s.abort(task, cmp.Or(task.Reason, reason))
 }
 
 // stopIfCancelled ends a task whose job is cancelled. A task that has an attempt ends with
@@ -237,6 +236,6 @@ func (s *State) stopIfCancelled(task *Task) {
 	if task.Attempt != nil {
 		s.out.cancel(task.Attempt, reason)
 	} else if _, restarting := s.view.Restarting[task.VM.Name]; !task.Over() && !restarting {
-		task.SetState(s.outcomeOfAbort(task, reason))
+		s.abort(task, reason)
 	}
 }
