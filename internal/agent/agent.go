@@ -116,7 +116,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	defer listener.Close()
 	thisRun := beginRun(filepath.Join(node.Data, rehearsal.StopNote))
 	defer thisRun.end(ctx, node.Log)
-	boot := findBoot(config.Run, thisRun.afterStop, node.Log)
+	boot := findBoot(config.Run, node.Data, thisRun.afterStop, node.Log)
 
 	kernel, routes, err := platform.OpenKernel(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Log: node.Log})
 	if err != nil {

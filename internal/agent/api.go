@@ -195,6 +195,9 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 			Name: domain.Name, Uuid: domain.UUID, Joined: a.domains.Markers.IsJoined(domain.UUID), Adopted: adopted && !adoption.Arriving,
 		})
 	}
+	if req.Msg.SearchProcesses {
+		return reply(status, a.addOtherGuests(status))
+	}
 	return reply(status, nil)
 }
 

@@ -46,7 +46,7 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		}
 	}
 	if errors.Is(err, domain.ErrNoDefinition) {
-		if err = nil; len(req.Msg.Saved) > 0 {
+		if answer.Undefined, err = a.domains.WasUndefined(ctx, record.VM.Spec); err == nil && len(req.Msg.Saved) > 0 {
 			answer.Refreshed, err = a.domains.RefreshFirmware(ctx, record.VM.Spec, req.Msg.Saved)
 		}
 		return reply(answer, err)

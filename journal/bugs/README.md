@@ -168,7 +168,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 | [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
-| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed in part. |
+| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed. |
 | [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
 | [Bug 169: a dry run passes domains that cannot start, and one of them holds up the others](bug-169-what-a-domain-takes-from-its-host.md) | Fixed. |
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
@@ -346,7 +346,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 686: a rollout without a command calls a rack of the control plane safe while another is off](bug-686-a-second-rack-of-the-control-plane.md) | Fixed. |
 | [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
-| [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open in one case. |
+| [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Fixed. |
 | [Bug 690: a staged copy or a spare gets a running VM killed](bug-690-a-staged-copy-gets-a-vm-killed.md) | Fixed in part. |
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 | [Bug 692: an earlier rollout keeps the present one from being put back](bug-692-an-earlier-rollout-comes-back.md) | Fixed. |
@@ -388,7 +388,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 802: after a power cut in its move, a domain with a local disk cannot move](bug-802-a-stale-nbd-socket.md) | Fixed. |
 | [Bug 803: a drain restarts a domain for a block job](bug-803-a-restart-for-a-block-job.md) | Fixed. |
 | [Bug 804: a reboot of an enlarged domain overfills its host](bug-804-a-reboot-overfills-a-host.md) | Fixed. |
-| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed in part. |
+| [Bug 805: a drain is refused while the agent of a guest with a local disk restarts](bug-805-refused-while-an-agent-restarts.md) | Fixed. |
 | [Bug 810: a stop loses a transient domain's definition](bug-810-a-stop-before-the-first-save.md) | Fixed. |
 | [Bug 811: a stop succeeds for a domain that runs behind a silent agent](bug-811-stopped-behind-a-silent-agent.md) | Fixed. |
 | [Bug 812: an old label holds back a domain whose disk is shared](bug-812-a-label-of-a-disk-that-is-gone.md) | Fixed. |
@@ -505,6 +505,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1080: a cordoned rack takes VMs once a host joins it](bug-1080-a-host-joins-a-cordoned-rack.md) | Fixed. |
 | [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed in part. |
 | [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Fixed. |
+| [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed. |
+| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
 | [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
 | [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
 | [Bug 1210: a drain shuts VMs down, and only then queues for their disks](bug-1210-off-while-it-queues.md) | Fixed. |
@@ -518,3 +520,6 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1231: the forwarder does not load before Linux 6.9](bug-1231-a-stack-too-large-for-old-kernels.md) | Fixed. |
 | [Bug 1211: the words of `--reason` steer a rollout](bug-1211-a-reason-steers-the-controller.md) | Fixed. |
 | [Bug 1214: a terminal that is cut off stops a rollout for good](bug-1214-a-late-success.md) | Fixed. |
+| [Bug 1212: a drain that has emptied its host ends `partial`](bug-1212-empty-but-partial.md) | Fixed. |
+| [Bug 1213: after a power cut of the control plane, one dead host keeps every rack from being safe](bug-1213-a-dead-host-after-a-power-cut.md) | Fixed. |
+| [Bug 1215: a deleted domain boots again, a crash has no event, and three more](bug-1215-five-wrong-answers.md) | Fixed. |

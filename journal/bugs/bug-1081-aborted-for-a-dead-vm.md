@@ -1,6 +1,6 @@
 # Bug 1081: a move says `aborted` for a dead VM
 
-**Fixed in part.** An independent review of the fleet's orders found it.
+**Fixed.** An independent review of the fleet's orders found it.
 
 **How it showed.** A VM's host had lost power. `ferry move` with a deadline of 6 s, or a move that was cancelled, ended as `aborted`, which says that the VM runs on its source. It was never corrected.
 
@@ -8,7 +8,9 @@
 
 **Fix.** One function, `outcomeOfAbort`, decides for a move that is blocked, too late, cancelled or left without a destination. The move is `unknown`, and becomes `lost` or `aborted` once the source answers.
 
-**What is left.** A drain or a return still lists a VM that it never began to move as `aborted`, with the silent host as the reason. That is known from reading.
+**The rest.** A drain or a return still said `aborted` for a silent host's VMs, and so did a move that was cancelled before the leader had noticed a death.
+Every job now ends through `confirmAborts`, which polls the sources once more, for up to 2 s. At the deadline there is no time for that, so any answer since the order has to do.
+`TestACancelledJobAsksItsSourceBeforeItSaysAborted` and `TestADrainListsNoVMOfASilentHostAsAborted` cover it. `TestAJobDoesNotTakeARestoredRecordsWordForWhereItsVMIs` had required `aborted` for a VM that no host had confirmed, and now requires `unknown`.
 
 **Cost.** A move that is cancelled while only its source's agent is down is `unknown` until the agent is back.
 

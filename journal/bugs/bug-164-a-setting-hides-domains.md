@@ -20,6 +20,8 @@ An empty setting used to hide domains too, on purpose. It no longer does: that F
 
 The default now also tries `virtqemud-sock`. The doctor fails if domains run and the setting leads to no daemon that answers.
 
-**What it does not see.** A QEMU that no libvirt has started, and a domain in another network or PID namespace, unless the setting names its libvirt.
+**Other guests.** That missed a QEMU that no libvirt had started, and a libvirt in a container. Each poll of a closed host that has no other VM now searches its processes for QEMUs, and for open KVM VMs (`agent/software/guests.go`).
+An agent in the machine's first network namespace counts every process. Any other counts its own namespace, and the QEMUs that descend from it, since a lab's hosts share a machine. An agent in a container of its own sees only that container.
+`TestNoHostIsSafeWhileAQEMUThatLibvirtHasNotStartedRunsThere` covers QEMUs in a lab.
 
 **Tests.** `TestNoSettingHidesARunningDomain` and `TestTheDefaultSettingFindsVirtqemud`. No real `virtqemud` has been run: the second test renames libvirtd's socket.

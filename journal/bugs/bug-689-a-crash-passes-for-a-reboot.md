@@ -1,6 +1,6 @@
 # Bug 689: a crash during a rack's command passes for its reboot
 
-Fixed, unless the agent had been stopped by hand. An independent review of the fixes to rollouts found it.
+Fixed. An independent review of the fixes to rollouts found it.
 
 **How it showed.** A host lost power while a command ran that only asked for a later reboot. The rack was reopened when the command returned, and the reboot then killed two VMs.
 
@@ -14,8 +14,8 @@ Nothing tells a crash from a reset that the command has ordered, so such a comma
 
 **The rest.** An agent of 8d6a4501 reports no crash, but it does say whether its last run was stopped. The controller now goes by that. `TestACrashIsNoticedUnderAnAgentOfTheLastRelease` failed without it.
 
-An agent that was stopped by hand leaves the same note as a shutdown does, so a crash after that still passes (`TestACrashIsNoticedAlthoughTheAgentHadBeenStopped`, marked). Two fixes were considered, and neither was built.
-The agent could ask systemd whether the machine is going down, but `systemctl stop ferry-agent; reboot` would then hold every rack for `--return-within`. A second unit, which only notes shutdowns, would work, and needs a test on real hosts.
+An agent that was stopped by hand leaves the same note as a shutdown does. The agent could ask systemd whether the machine is going down, but `systemctl stop ferry-agent; reboot` would then hold every rack for `--return-within`.
+So `ferry-shutdown.service` keeps a directory that is named for the boot, and removes it when it stops. One that is left from an earlier boot means a crash (`TestACrashIsNoticedAlthoughTheAgentHadBeenStopped`). Whoever stops that unit by hand has told Ferry of a shutdown.
 
 **Tests.** `TestACrashDuringTheCommandDoesNotPassForItsReboot`, which was marked to fail, `TestACommandThatSaysItResetsItsHostsIsNotHeldUp` and `TestOnlyABootsFirstAgentJudgesWhetherTheHostHasCrashed`. `TestNothingCallsARackSafeThatItsRolloutWillReopen`, the audit's rollouts and a scenario's `rollout` step cut the power from outside the command, and now give the flag.
 The simulation's command cuts the power, and its agents take no pushes, so it gives the flag too.

@@ -9,10 +9,10 @@ Fixed. An independent review of the promises found it.
 **Fix.** While the source has not described the guest, an objection that names the guest's disk does not count (`mayBeSent`). The drain waits for the source,
 as it does for a domain, and the move makes the same check. Other objections count, as do all objections to a restart.
 
-A dry run first waits for such a source, until that has been silent for 10 s (`TestADryRunWaitsForAnAgentThatRestartsToCheckItsGuestsDisk`). A real drain does not, since that would hold up its other VMs.
+A dry run first waits for such a source, until that has been silent for 10 s (`TestADryRunWaitsForAnAgentThatRestartsToCheckItsGuestsDisk`). A real order now does too, for at most a quarter of its window.
 
-**Cost.** A plan that is made without the source knows nothing of the disk. Its estimate leaves the copy out, and only the move finds that a destination lacks a shared disk, or room for a local one.
+**Cost.** A host that has just died delays a drain by up to 10 s. A plan that is made without the source knows nothing of the disk. Its estimate leaves the copy out, and only the move finds that a destination lacks a shared disk, or room for a local one.
 
-**Test.** `TestADiskIsNotMissingUntilItsSourceHasSaidWhatItSends` failed without the fix, and passed 20 times under load with it. `TestADrainChecksAGuestsDiskAlthoughItsAgentRestarts` is marked to fail for the cost.
+**Test.** `TestADiskIsNotMissingUntilItsSourceHasSaidWhatItSends` failed without the fix, and passed 20 times under load with it. `TestADrainChecksAGuestsDiskAlthoughItsAgentRestarts` was marked to fail until real orders waited.
 
 [Bug 864](bug-864-a-stopped-guest-with-a-large-mtu.md) was the same mistake for stopped guests.

@@ -12,4 +12,5 @@ When that QEMU later ended, the source resumed its old memory and its old disk. 
 **A full `/run/libvirt`.** libvirt goes on if it cannot save a phase. So the phase counts only if that directory had 4 MiB and 64 inodes free, both before Finish and after the daemon's death,
 and if the keeper has heard of no resume. That costs one `statfs` in the pause. A directory that fills up and is emptied again within those milliseconds would still go unnoticed.
 
-**Tests.** `TestAPhaseProvesNothingWhileItsDaemonLives` and `TestAPhaseProvesNothingIfItsDaemonHadNoRoomForTheNext`. The second failed without its fix. No test fills the directory under a real libvirtd.
+**The phase no longer counts at all.** That evidence and its two tests are deleted. A guest goes back only if the kernel says that libvirtd never read Finish, or libvirtd answers with an error and QEMU has told of no resume.
+If libvirtd dies with the call read, the keeper runs the guest on the destination. If QEMU dies too, the domain is in doubt.

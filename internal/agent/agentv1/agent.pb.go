@@ -2306,6 +2306,59 @@ func (x *DomainInterface) GetObstacle() string {
 	return ""
 }
 
+// An OtherGuest is a process that is a QEMU, or has a KVM VM open.
+type OtherGuest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pid           int32                  `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
+	Program       string                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OtherGuest) Reset() {
+	*x = OtherGuest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OtherGuest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OtherGuest) ProtoMessage() {}
+
+func (x *OtherGuest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OtherGuest.ProtoReflect.Descriptor instead.
+func (*OtherGuest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *OtherGuest) GetPid() int32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *OtherGuest) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
 type UnmanagedDomain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2322,7 +2375,7 @@ type UnmanagedDomain struct {
 
 func (x *UnmanagedDomain) Reset() {
 	*x = UnmanagedDomain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2387,7 @@ func (x *UnmanagedDomain) String() string {
 func (*UnmanagedDomain) ProtoMessage() {}
 
 func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2400,7 @@ func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmanagedDomain.ProtoReflect.Descriptor instead.
 func (*UnmanagedDomain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UnmanagedDomain) GetName() string {
@@ -2393,7 +2446,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2458,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2471,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Leftover) GetName() string {
@@ -2458,7 +2511,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2523,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2536,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PulseRequest) GetIntervalNs() int64 {
@@ -2503,7 +2556,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2568,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2581,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PulseResponse) GetDigest() uint64 {
@@ -2550,14 +2603,16 @@ type StatusRequest struct {
 	// From it, the host can tell how long the request was on its way. Zero: not known.
 	HostsTimeNs int64 `protobuf:"varint,20,opt,name=hosts_time_ns,json=hostsTimeNs,proto3" json:"hosts_time_ns,omitempty"`
 	// The key under which the host's kernel is to take pushed routes. Left out: no change.
-	PushKey       []byte `protobuf:"bytes,175,opt,name=push_key,json=pushKey,proto3" json:"push_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PushKey []byte `protobuf:"bytes,175,opt,name=push_key,json=pushKey,proto3" json:"push_key,omitempty"`
+	// Search the host's processes for other_guests. That takes time, so it is only for a closed host.
+	SearchProcesses bool `protobuf:"varint,176,opt,name=search_processes,json=searchProcesses,proto3" json:"search_processes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2624,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2637,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusRequest) GetStopped() *StoppedVMs {
@@ -2620,6 +2675,13 @@ func (x *StatusRequest) GetPushKey() []byte {
 	return nil
 }
 
+func (x *StatusRequest) GetSearchProcesses() bool {
+	if x != nil {
+		return x.SearchProcesses
+	}
+	return false
+}
+
 type StoppedVMs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of each VM's record, by name.
@@ -2630,7 +2692,7 @@ type StoppedVMs struct {
 
 func (x *StoppedVMs) Reset() {
 	*x = StoppedVMs{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2704,7 @@ func (x *StoppedVMs) String() string {
 func (*StoppedVMs) ProtoMessage() {}
 
 func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2717,7 @@ func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedVMs.ProtoReflect.Descriptor instead.
 func (*StoppedVMs) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StoppedVMs) GetDigests() map[string]uint64 {
@@ -2682,6 +2744,9 @@ type StatusResponse struct {
 	Allowances map[string]*Allowance `protobuf:"bytes,15,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The domains that libvirt runs here without Ferry.
 	Unmanaged []*UnmanagedDomain `protobuf:"bytes,16,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
+	// With search_processes, and unless a VM that is listed above runs here: the first few processes
+	// that run a guest, and are neither Ferry's nor those domains'.
+	OtherGuests []*OtherGuest `protobuf:"bytes,164,rep,name=other_guests,json=otherGuests,proto3" json:"other_guests,omitempty"`
 	// No reflector has sent the host its routes, although there has been time. Such a host takes no
 	// VM.
 	LacksRoutes bool `protobuf:"varint,30,opt,name=lacks_routes,json=lacksRoutes,proto3" json:"lacks_routes,omitempty"`
@@ -2731,7 +2796,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2808,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2821,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusResponse) GetCopies() []*Copy {
@@ -2811,6 +2876,13 @@ func (x *StatusResponse) GetAllowances() map[string]*Allowance {
 func (x *StatusResponse) GetUnmanaged() []*UnmanagedDomain {
 	if x != nil {
 		return x.Unmanaged
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetOtherGuests() []*OtherGuest {
+	if x != nil {
+		return x.OtherGuests
 	}
 	return nil
 }
@@ -2988,7 +3060,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3072,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3085,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Software) GetKernel() string {
@@ -3075,7 +3147,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3159,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3172,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -3154,7 +3226,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3238,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3251,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Copy) GetVm() string {
@@ -3312,7 +3384,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3396,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3409,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Edition) GetFounded() int64 {
@@ -3366,7 +3438,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3450,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3463,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HostList) GetEdition() *Edition {
@@ -3424,7 +3496,7 @@ type KeepHostListRequest struct {
 
 func (x *KeepHostListRequest) Reset() {
 	*x = KeepHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3508,7 @@ func (x *KeepHostListRequest) String() string {
 func (*KeepHostListRequest) ProtoMessage() {}
 
 func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3521,7 @@ func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListRequest.ProtoReflect.Descriptor instead.
 func (*KeepHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeepHostListRequest) GetList() *HostList {
@@ -3467,7 +3539,7 @@ type KeepHostListResponse struct {
 
 func (x *KeepHostListResponse) Reset() {
 	*x = KeepHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3551,7 @@ func (x *KeepHostListResponse) String() string {
 func (*KeepHostListResponse) ProtoMessage() {}
 
 func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3564,7 @@ func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListResponse.ProtoReflect.Descriptor instead.
 func (*KeepHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 type ShowHostListRequest struct {
@@ -3503,7 +3575,7 @@ type ShowHostListRequest struct {
 
 func (x *ShowHostListRequest) Reset() {
 	*x = ShowHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3587,7 @@ func (x *ShowHostListRequest) String() string {
 func (*ShowHostListRequest) ProtoMessage() {}
 
 func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3600,7 @@ func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListRequest.ProtoReflect.Descriptor instead.
 func (*ShowHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 type ShowHostListResponse struct {
@@ -3540,7 +3612,7 @@ type ShowHostListResponse struct {
 
 func (x *ShowHostListResponse) Reset() {
 	*x = ShowHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3624,7 @@ func (x *ShowHostListResponse) String() string {
 func (*ShowHostListResponse) ProtoMessage() {}
 
 func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3637,7 @@ func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListResponse.ProtoReflect.Descriptor instead.
 func (*ShowHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShowHostListResponse) GetList() *HostList {
@@ -3585,7 +3657,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3669,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3682,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -3630,7 +3702,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3714,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3727,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -3683,7 +3755,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3767,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3780,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Route) GetAddr() string {
@@ -3745,7 +3817,7 @@ type LearnRequest struct {
 
 func (x *LearnRequest) Reset() {
 	*x = LearnRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3829,7 @@ func (x *LearnRequest) String() string {
 func (*LearnRequest) ProtoMessage() {}
 
 func (x *LearnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3842,7 @@ func (x *LearnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
 func (*LearnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LearnRequest) GetRoutes() []*KnownRoute {
@@ -3813,7 +3885,7 @@ type KnownRight struct {
 
 func (x *KnownRight) Reset() {
 	*x = KnownRight{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3897,7 @@ func (x *KnownRight) String() string {
 func (*KnownRight) ProtoMessage() {}
 
 func (x *KnownRight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +3910,7 @@ func (x *KnownRight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRight.ProtoReflect.Descriptor instead.
 func (*KnownRight) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KnownRight) GetVni() uint32 {
@@ -3870,7 +3942,7 @@ type LearnResponse struct {
 
 func (x *LearnResponse) Reset() {
 	*x = LearnResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3954,7 @@ func (x *LearnResponse) String() string {
 func (*LearnResponse) ProtoMessage() {}
 
 func (x *LearnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3967,7 @@ func (x *LearnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
 func (*LearnResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 // A KnownRoute is a location.Route that is no tombstone.
@@ -3913,7 +3985,7 @@ type KnownRoute struct {
 
 func (x *KnownRoute) Reset() {
 	*x = KnownRoute{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +3997,7 @@ func (x *KnownRoute) String() string {
 func (*KnownRoute) ProtoMessage() {}
 
 func (x *KnownRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4010,7 @@ func (x *KnownRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
 func (*KnownRoute) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KnownRoute) GetVni() uint32 {
@@ -3994,7 +4066,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4078,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4091,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PushRequest) GetAddr() string {
@@ -4044,7 +4116,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4128,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4141,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 type ProbeRequest struct {
@@ -4083,7 +4155,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4167,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4180,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ProbeRequest) GetAddrs() []string {
@@ -4137,7 +4209,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4221,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4234,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ProbeResponse) GetAnswered() []bool {
@@ -4189,7 +4261,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4273,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4286,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -4234,7 +4306,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4318,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4331,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -4278,7 +4350,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4362,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4375,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -4323,7 +4395,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4407,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4420,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -4387,7 +4459,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4471,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4484,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -4535,7 +4607,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4619,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4632,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -4616,7 +4688,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4700,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4713,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -4679,7 +4751,7 @@ type ShowDefinitionRequest struct {
 
 func (x *ShowDefinitionRequest) Reset() {
 	*x = ShowDefinitionRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4763,7 @@ func (x *ShowDefinitionRequest) String() string {
 func (*ShowDefinitionRequest) ProtoMessage() {}
 
 func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4776,7 @@ func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionRequest.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShowDefinitionRequest) GetVm() string {
@@ -4767,13 +4839,15 @@ type ShowDefinitionResponse struct {
 	ObstacleToRestart string `protobuf:"bytes,20,opt,name=obstacle_to_restart,json=obstacleToRestart,proto3" json:"obstacle_to_restart,omitempty"`
 	// With outline: a share with one of the domain's images does not answer.
 	StorageHasStalled bool `protobuf:"varint,21,opt,name=storage_has_stalled,json=storageHasStalled,proto3" json:"storage_has_stalled,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The domain was persistent when the host last saw it, and libvirt now says that it has none such.
+	Undefined     bool `protobuf:"varint,40,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShowDefinitionResponse) Reset() {
 	*x = ShowDefinitionResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4859,7 @@ func (x *ShowDefinitionResponse) String() string {
 func (*ShowDefinitionResponse) ProtoMessage() {}
 
 func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4872,7 @@ func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionResponse.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ShowDefinitionResponse) GetDefinition() *Definition {
@@ -4836,6 +4910,13 @@ func (x *ShowDefinitionResponse) GetStorageHasStalled() bool {
 	return false
 }
 
+func (x *ShowDefinitionResponse) GetUndefined() bool {
+	if x != nil {
+		return x.Undefined
+	}
+	return false
+}
+
 // A Definition is a domain as it would next boot. The ledger keeps one for each.
 type Definition struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4855,13 +4936,15 @@ type Definition struct {
 	Heirs []string `protobuf:"bytes,9,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	// libvirt deletes the state of the domain's TPM when the domain ends.
 	TpmIsTransient bool `protobuf:"varint,10,opt,name=tpm_is_transient,json=tpmIsTransient,proto3" json:"tpm_is_transient,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The domain has since been undefined on `host`, and not by Ferry. The controller fills this in.
+	Undefined     bool `protobuf:"varint,40,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +4956,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +4969,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Definition) GetDomain() *Domain {
@@ -4959,6 +5042,13 @@ func (x *Definition) GetTpmIsTransient() bool {
 	return false
 }
 
+func (x *Definition) GetUndefined() bool {
+	if x != nil {
+		return x.Undefined
+	}
+	return false
+}
+
 type NoteDefinitionSavedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -4970,7 +5060,7 @@ type NoteDefinitionSavedRequest struct {
 
 func (x *NoteDefinitionSavedRequest) Reset() {
 	*x = NoteDefinitionSavedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5072,7 @@ func (x *NoteDefinitionSavedRequest) String() string {
 func (*NoteDefinitionSavedRequest) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5085,7 @@ func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedRequest.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NoteDefinitionSavedRequest) GetVm() string {
@@ -5027,7 +5117,7 @@ type NoteDefinitionSavedResponse struct {
 
 func (x *NoteDefinitionSavedResponse) Reset() {
 	*x = NoteDefinitionSavedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5129,7 @@ func (x *NoteDefinitionSavedResponse) String() string {
 func (*NoteDefinitionSavedResponse) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5142,7 @@ func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedResponse.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 type ConfirmDomainRequest struct {
@@ -5065,7 +5155,7 @@ type ConfirmDomainRequest struct {
 
 func (x *ConfirmDomainRequest) Reset() {
 	*x = ConfirmDomainRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5077,7 +5167,7 @@ func (x *ConfirmDomainRequest) String() string {
 func (*ConfirmDomainRequest) ProtoMessage() {}
 
 func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5090,7 +5180,7 @@ func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ConfirmDomainRequest) GetVm() string {
@@ -5115,7 +5205,7 @@ type ConfirmDomainResponse struct {
 
 func (x *ConfirmDomainResponse) Reset() {
 	*x = ConfirmDomainResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5127,7 +5217,7 @@ func (x *ConfirmDomainResponse) String() string {
 func (*ConfirmDomainResponse) ProtoMessage() {}
 
 func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5140,7 +5230,7 @@ func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 type NeedsRequest struct {
@@ -5154,7 +5244,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5256,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5269,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -5209,7 +5299,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5221,7 +5311,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5234,7 +5324,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *NeedsResponse) GetDisks() map[string]*LocalDisks {
@@ -5279,7 +5369,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5291,7 +5381,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5304,7 +5394,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -5375,7 +5465,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5477,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5490,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AdmitResponse) GetDrives() map[string]*Drive {
@@ -5449,7 +5539,7 @@ type TryPathsRequest struct {
 
 func (x *TryPathsRequest) Reset() {
 	*x = TryPathsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5551,7 @@ func (x *TryPathsRequest) String() string {
 func (*TryPathsRequest) ProtoMessage() {}
 
 func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5564,7 @@ func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsRequest.ProtoReflect.Descriptor instead.
 func (*TryPathsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *TryPathsRequest) GetTo() string {
@@ -5503,7 +5593,7 @@ type TryPathsResponse struct {
 
 func (x *TryPathsResponse) Reset() {
 	*x = TryPathsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5515,7 +5605,7 @@ func (x *TryPathsResponse) String() string {
 func (*TryPathsResponse) ProtoMessage() {}
 
 func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5528,7 +5618,7 @@ func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsResponse.ProtoReflect.Descriptor instead.
 func (*TryPathsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *TryPathsResponse) GetHasTunnel() bool {
@@ -5557,7 +5647,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5659,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5582,7 +5672,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -5616,7 +5706,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5628,7 +5718,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +5731,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -5663,7 +5753,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5765,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5688,7 +5778,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -5721,7 +5811,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +5823,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5836,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -5795,7 +5885,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5807,7 +5897,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5820,7 +5910,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -5850,7 +5940,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5862,7 +5952,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5875,7 +5965,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -5923,7 +6013,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5935,7 +6025,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5948,7 +6038,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -6004,7 +6094,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6016,7 +6106,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6029,7 +6119,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -6122,7 +6212,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6134,7 +6224,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6147,7 +6237,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -6223,7 +6313,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6235,7 +6325,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6248,7 +6338,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -6276,7 +6366,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6288,7 +6378,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6301,7 +6391,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -6344,7 +6434,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6356,7 +6446,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6369,7 +6459,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -6453,7 +6543,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6465,7 +6555,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6478,7 +6568,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -6510,7 +6600,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6612,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +6625,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
 }
 
 type CancelRequest struct {
@@ -6551,7 +6641,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6563,7 +6653,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6576,7 +6666,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -6615,7 +6705,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6627,7 +6717,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6640,7 +6730,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
 }
 
 type RecoverRequest struct {
@@ -6654,7 +6744,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6666,7 +6756,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6679,7 +6769,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -6705,7 +6795,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6717,7 +6807,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6730,7 +6820,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -6749,7 +6839,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6761,7 +6851,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6774,7 +6864,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -6793,7 +6883,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6805,7 +6895,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6818,7 +6908,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -6839,7 +6929,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6851,7 +6941,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6864,7 +6954,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -6889,7 +6979,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6901,7 +6991,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6914,7 +7004,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{104}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{105}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -7073,7 +7163,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x03mac\x18\x01 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\x12 \n" +
 	"\x06bridge\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x06bridge\x12 \n" +
 	"\x03ips\x18\x03 \x03(\tB\x0e\xbaH\v\x92\x01\b\x10\x10\"\x04r\x02x\x01R\x03ips\x12$\n" +
-	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"\x8f\x01\n" +
+	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"K\n" +
+	"\n" +
+	"OtherGuest\x12\x19\n" +
+	"\x03pid\x18\x01 \x01(\x05B\a\xbaH\x04\x1a\x02(\x00R\x03pid\x12\"\n" +
+	"\aprogram\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x01R\aprogram\"\x8f\x01\n" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
@@ -7088,19 +7182,20 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\vinterval_ns\x18\x01 \x01(\x03R\n" +
 	"intervalNs\"0\n" +
 	"\rPulseResponse\x12\x1f\n" +
-	"\x06digest\x18\x01 \x01(\x04B\a\xbaH\x042\x02(\x00R\x06digest\"\xd5\x01\n" +
+	"\x06digest\x18\x01 \x01(\x04B\a\xbaH\x042\x02(\x00R\x06digest\"\x81\x02\n" +
 	"\rStatusRequest\x124\n" +
 	"\astopped\x18\x01 \x01(\v2\x1a.ferry.agent.v1.StoppedVMsR\astopped\x12$\n" +
 	"\x0eledger_time_ns\x18\x02 \x01(\x03R\fledgerTimeNs\x12(\n" +
 	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\"\n" +
 	"\rhosts_time_ns\x18\x14 \x01(\x03R\vhostsTimeNs\x12\x1a\n" +
-	"\bpush_key\x18\xaf\x01 \x01(\fR\apushKey\"\x8b\x01\n" +
+	"\bpush_key\x18\xaf\x01 \x01(\fR\apushKey\x12*\n" +
+	"\x10search_processes\x18\xb0\x01 \x01(\bR\x0fsearchProcesses\"\x8b\x01\n" +
 	"\n" +
 	"StoppedVMs\x12A\n" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9b\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe5\x0e\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -7113,7 +7208,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"allowances\x18\x0f \x03(\v2..ferry.agent.v1.StatusResponse.AllowancesEntryB\x0e\xbaH\v\x9a\x01\b\x10@\"\x04r\x02(\x10R\n" +
 	"allowances\x12H\n" +
-	"\tunmanaged\x18\x10 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tunmanaged\x12!\n" +
+	"\tunmanaged\x18\x10 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tunmanaged\x12H\n" +
+	"\fother_guests\x18\xa4\x01 \x03(\v2\x1a.ferry.agent.v1.OtherGuestB\b\xbaH\x05\x92\x01\x02\x10\x10R\votherGuests\x12!\n" +
 	"\flacks_routes\x18\x1e \x01(\bR\vlacksRoutes\x12A\n" +
 	"\froutes_since\x18\x1f \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vroutesSince\x121\n" +
 	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12\x17\n" +
@@ -7298,7 +7394,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\fR\x05saved\x12\x1d\n" +
 	"\n" +
 	"to_restart\x18\x14 \x01(\bR\ttoRestart\x12\x18\n" +
-	"\aoutline\x18\x15 \x01(\bR\aoutline\"\x8b\x02\n" +
+	"\aoutline\x18\x15 \x01(\bR\aoutline\"\xa9\x02\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
@@ -7306,7 +7402,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\x12'\n" +
 	"\trefreshed\x18\x03 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\trefreshed\x129\n" +
 	"\x13obstacle_to_restart\x18\x14 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\x11obstacleToRestart\x12.\n" +
-	"\x13storage_has_stalled\x18\x15 \x01(\bR\x11storageHasStalled\"\xfc\x02\n" +
+	"\x13storage_has_stalled\x18\x15 \x01(\bR\x11storageHasStalled\x12\x1c\n" +
+	"\tundefined\x18( \x01(\bR\tundefined\"\x9a\x03\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +
@@ -7320,7 +7417,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04host\x18\b \x01(\tB\a\xbaH\x04r\x02(@R\x04host\x12%\n" +
 	"\x05heirs\x18\t \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(@R\x05heirs\x12(\n" +
 	"\x10tpm_is_transient\x18\n" +
-	" \x01(\bR\x0etpmIsTransient\"h\n" +
+	" \x01(\bR\x0etpmIsTransient\x12\x1c\n" +
+	"\tundefined\x18( \x01(\bR\tundefined\"h\n" +
 	"\x1aNoteDefinitionSavedRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
@@ -7550,7 +7648,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                           // 0: ferry.agent.v1.Mode
 	(Stage)(0),                          // 1: ferry.agent.v1.Stage
@@ -7590,89 +7688,90 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*DescribeDomainsResponse)(nil),     // 35: ferry.agent.v1.DescribeDomainsResponse
 	(*Domain)(nil),                      // 36: ferry.agent.v1.Domain
 	(*DomainInterface)(nil),             // 37: ferry.agent.v1.DomainInterface
-	(*UnmanagedDomain)(nil),             // 38: ferry.agent.v1.UnmanagedDomain
-	(*Leftover)(nil),                    // 39: ferry.agent.v1.Leftover
-	(*PulseRequest)(nil),                // 40: ferry.agent.v1.PulseRequest
-	(*PulseResponse)(nil),               // 41: ferry.agent.v1.PulseResponse
-	(*StatusRequest)(nil),               // 42: ferry.agent.v1.StatusRequest
-	(*StoppedVMs)(nil),                  // 43: ferry.agent.v1.StoppedVMs
-	(*StatusResponse)(nil),              // 44: ferry.agent.v1.StatusResponse
-	(*Software)(nil),                    // 45: ferry.agent.v1.Software
-	(*Allowance)(nil),                   // 46: ferry.agent.v1.Allowance
-	(*Copy)(nil),                        // 47: ferry.agent.v1.Copy
-	(*Edition)(nil),                     // 48: ferry.agent.v1.Edition
-	(*HostList)(nil),                    // 49: ferry.agent.v1.HostList
-	(*KeepHostListRequest)(nil),         // 50: ferry.agent.v1.KeepHostListRequest
-	(*KeepHostListResponse)(nil),        // 51: ferry.agent.v1.KeepHostListResponse
-	(*ShowHostListRequest)(nil),         // 52: ferry.agent.v1.ShowHostListRequest
-	(*ShowHostListResponse)(nil),        // 53: ferry.agent.v1.ShowHostListResponse
-	(*NextHopsRequest)(nil),             // 54: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),            // 55: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                       // 56: ferry.agent.v1.Route
-	(*LearnRequest)(nil),                // 57: ferry.agent.v1.LearnRequest
-	(*KnownRight)(nil),                  // 58: ferry.agent.v1.KnownRight
-	(*LearnResponse)(nil),               // 59: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),                  // 60: ferry.agent.v1.KnownRoute
-	(*PushRequest)(nil),                 // 61: ferry.agent.v1.PushRequest
-	(*PushResponse)(nil),                // 62: ferry.agent.v1.PushResponse
-	(*ProbeRequest)(nil),                // 63: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),               // 64: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),            // 65: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),           // 66: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),              // 67: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),             // 68: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                     // 69: ferry.agent.v1.Profile
-	(*Bursts)(nil),                      // 70: ferry.agent.v1.Bursts
-	(*Written)(nil),                     // 71: ferry.agent.v1.Written
-	(*ShowDefinitionRequest)(nil),       // 72: ferry.agent.v1.ShowDefinitionRequest
-	(*ShowDefinitionResponse)(nil),      // 73: ferry.agent.v1.ShowDefinitionResponse
-	(*Definition)(nil),                  // 74: ferry.agent.v1.Definition
-	(*NoteDefinitionSavedRequest)(nil),  // 75: ferry.agent.v1.NoteDefinitionSavedRequest
-	(*NoteDefinitionSavedResponse)(nil), // 76: ferry.agent.v1.NoteDefinitionSavedResponse
-	(*ConfirmDomainRequest)(nil),        // 77: ferry.agent.v1.ConfirmDomainRequest
-	(*ConfirmDomainResponse)(nil),       // 78: ferry.agent.v1.ConfirmDomainResponse
-	(*NeedsRequest)(nil),                // 79: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),               // 80: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),                // 81: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),               // 82: ferry.agent.v1.AdmitResponse
-	(*TryPathsRequest)(nil),             // 83: ferry.agent.v1.TryPathsRequest
-	(*TryPathsResponse)(nil),            // 84: ferry.agent.v1.TryPathsResponse
-	(*MeasurePathRequest)(nil),          // 85: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),         // 86: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),                // 87: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),                 // 88: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),               // 89: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),                  // 90: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),                 // 91: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                      // 92: ferry.agent.v1.Permit
-	(*Grant)(nil),                       // 93: ferry.agent.v1.Grant
-	(*Window)(nil),                      // 94: ferry.agent.v1.Window
-	(*Policy)(nil),                      // 95: ferry.agent.v1.Policy
-	(*Progress)(nil),                    // 96: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),                // 97: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),               // 98: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),               // 99: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),              // 100: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),              // 101: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),             // 102: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),             // 103: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),            // 104: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),          // 105: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),         // 106: ferry.agent.v1.MarkDamagedResponse
-	nil,                                 // 107: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                                 // 108: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                                 // 109: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                                 // 110: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                                 // 111: ferry.agent.v1.NeedsResponse.DisksEntry
-	nil,                                 // 112: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                                 // 113: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                                 // 114: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                                 // 115: ferry.agent.v1.AdmitResponse.DrivesEntry
-	nil,                                 // 116: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*OtherGuest)(nil),                  // 38: ferry.agent.v1.OtherGuest
+	(*UnmanagedDomain)(nil),             // 39: ferry.agent.v1.UnmanagedDomain
+	(*Leftover)(nil),                    // 40: ferry.agent.v1.Leftover
+	(*PulseRequest)(nil),                // 41: ferry.agent.v1.PulseRequest
+	(*PulseResponse)(nil),               // 42: ferry.agent.v1.PulseResponse
+	(*StatusRequest)(nil),               // 43: ferry.agent.v1.StatusRequest
+	(*StoppedVMs)(nil),                  // 44: ferry.agent.v1.StoppedVMs
+	(*StatusResponse)(nil),              // 45: ferry.agent.v1.StatusResponse
+	(*Software)(nil),                    // 46: ferry.agent.v1.Software
+	(*Allowance)(nil),                   // 47: ferry.agent.v1.Allowance
+	(*Copy)(nil),                        // 48: ferry.agent.v1.Copy
+	(*Edition)(nil),                     // 49: ferry.agent.v1.Edition
+	(*HostList)(nil),                    // 50: ferry.agent.v1.HostList
+	(*KeepHostListRequest)(nil),         // 51: ferry.agent.v1.KeepHostListRequest
+	(*KeepHostListResponse)(nil),        // 52: ferry.agent.v1.KeepHostListResponse
+	(*ShowHostListRequest)(nil),         // 53: ferry.agent.v1.ShowHostListRequest
+	(*ShowHostListResponse)(nil),        // 54: ferry.agent.v1.ShowHostListResponse
+	(*NextHopsRequest)(nil),             // 55: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),            // 56: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                       // 57: ferry.agent.v1.Route
+	(*LearnRequest)(nil),                // 58: ferry.agent.v1.LearnRequest
+	(*KnownRight)(nil),                  // 59: ferry.agent.v1.KnownRight
+	(*LearnResponse)(nil),               // 60: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),                  // 61: ferry.agent.v1.KnownRoute
+	(*PushRequest)(nil),                 // 62: ferry.agent.v1.PushRequest
+	(*PushResponse)(nil),                // 63: ferry.agent.v1.PushResponse
+	(*ProbeRequest)(nil),                // 64: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),               // 65: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),            // 66: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),           // 67: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),              // 68: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),             // 69: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                     // 70: ferry.agent.v1.Profile
+	(*Bursts)(nil),                      // 71: ferry.agent.v1.Bursts
+	(*Written)(nil),                     // 72: ferry.agent.v1.Written
+	(*ShowDefinitionRequest)(nil),       // 73: ferry.agent.v1.ShowDefinitionRequest
+	(*ShowDefinitionResponse)(nil),      // 74: ferry.agent.v1.ShowDefinitionResponse
+	(*Definition)(nil),                  // 75: ferry.agent.v1.Definition
+	(*NoteDefinitionSavedRequest)(nil),  // 76: ferry.agent.v1.NoteDefinitionSavedRequest
+	(*NoteDefinitionSavedResponse)(nil), // 77: ferry.agent.v1.NoteDefinitionSavedResponse
+	(*ConfirmDomainRequest)(nil),        // 78: ferry.agent.v1.ConfirmDomainRequest
+	(*ConfirmDomainResponse)(nil),       // 79: ferry.agent.v1.ConfirmDomainResponse
+	(*NeedsRequest)(nil),                // 80: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),               // 81: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),                // 82: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),               // 83: ferry.agent.v1.AdmitResponse
+	(*TryPathsRequest)(nil),             // 84: ferry.agent.v1.TryPathsRequest
+	(*TryPathsResponse)(nil),            // 85: ferry.agent.v1.TryPathsResponse
+	(*MeasurePathRequest)(nil),          // 86: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),         // 87: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),                // 88: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),                 // 89: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),               // 90: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),                  // 91: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),                 // 92: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                      // 93: ferry.agent.v1.Permit
+	(*Grant)(nil),                       // 94: ferry.agent.v1.Grant
+	(*Window)(nil),                      // 95: ferry.agent.v1.Window
+	(*Policy)(nil),                      // 96: ferry.agent.v1.Policy
+	(*Progress)(nil),                    // 97: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),                // 98: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),               // 99: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),               // 100: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),              // 101: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),              // 102: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),             // 103: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),             // 104: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),            // 105: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),          // 106: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),         // 107: ferry.agent.v1.MarkDamagedResponse
+	nil,                                 // 108: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                                 // 109: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                                 // 110: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                                 // 111: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                                 // 112: ferry.agent.v1.NeedsResponse.DisksEntry
+	nil,                                 // 113: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                                 // 114: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                                 // 115: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                                 // 116: ferry.agent.v1.AdmitResponse.DrivesEntry
+	nil,                                 // 117: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	74,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
+	75,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
 	3,   // 2: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
 	3,   // 3: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
 	15,  // 4: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
@@ -7687,138 +7786,139 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	16,  // 13: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
 	36,  // 14: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
 	37,  // 15: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	43,  // 16: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	44,  // 16: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,   // 17: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	107, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	47,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	108, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	109, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	38,  // 22: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	39,  // 23: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	31,  // 24: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
-	48,  // 25: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	45,  // 26: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
-	38,  // 27: ferry.agent.v1.StatusResponse.held_domains:type_name -> ferry.agent.v1.UnmanagedDomain
-	48,  // 28: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	49,  // 29: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	49,  // 30: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	56,  // 31: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	60,  // 32: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	58,  // 33: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	56,  // 34: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	110, // 35: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	71,  // 36: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	70,  // 37: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	71,  // 38: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	3,   // 39: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
-	74,  // 40: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
-	36,  // 41: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
-	3,   // 42: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
-	111, // 43: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
-	112, // 44: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	113, // 45: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	114, // 46: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	115, // 47: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
-	116, // 48: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	88,  // 49: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	91,  // 50: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	97,  // 51: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	99,  // 52: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	90,  // 53: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	96,  // 54: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	92,  // 55: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	93,  // 56: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,   // 57: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	94,  // 58: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	95,  // 59: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	69,  // 60: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,   // 61: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	93,  // 62: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	46,  // 63: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	69,  // 64: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	29,  // 65: ferry.agent.v1.NeedsResponse.DisksEntry.value:type_name -> ferry.agent.v1.LocalDisks
-	30,  // 66: ferry.agent.v1.AdmitResponse.DrivesEntry.value:type_name -> ferry.agent.v1.Drive
-	2,   // 67: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,   // 68: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,   // 69: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,   // 70: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11,  // 71: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13,  // 72: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	17,  // 73: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
-	19,  // 74: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
-	21,  // 75: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
-	23,  // 76: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
-	25,  // 77: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
-	27,  // 78: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
-	32,  // 79: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	34,  // 80: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	72,  // 81: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
-	75,  // 82: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
-	77,  // 83: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
-	42,  // 84: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	40,  // 85: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
-	50,  // 86: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	52,  // 87: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	54,  // 88: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	57,  // 89: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	63,  // 90: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	61,  // 91: ferry.agent.v1.AgentService.Push:input_type -> ferry.agent.v1.PushRequest
-	65,  // 92: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	67,  // 93: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	79,  // 94: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	81,  // 95: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	85,  // 96: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	83,  // 97: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
-	87,  // 98: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	91,  // 99: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	97,  // 100: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	99,  // 101: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	101, // 102: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	103, // 103: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	105, // 104: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,   // 105: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,   // 106: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,   // 107: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10,  // 108: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12,  // 109: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14,  // 110: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18,  // 111: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20,  // 112: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
-	22,  // 113: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	24,  // 114: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	26,  // 115: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	28,  // 116: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	33,  // 117: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	35,  // 118: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	73,  // 119: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
-	76,  // 120: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
-	78,  // 121: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
-	44,  // 122: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	41,  // 123: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	51,  // 124: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	53,  // 125: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	55,  // 126: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	59,  // 127: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	64,  // 128: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	62,  // 129: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
-	66,  // 130: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	68,  // 131: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	80,  // 132: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	82,  // 133: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	86,  // 134: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	84,  // 135: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
-	89,  // 136: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	96,  // 137: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	98,  // 138: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	100, // 139: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	102, // 140: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	104, // 141: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	106, // 142: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	105, // [105:143] is the sub-list for method output_type
-	67,  // [67:105] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	108, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	48,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	109, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	110, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	39,  // 22: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	38,  // 23: ferry.agent.v1.StatusResponse.other_guests:type_name -> ferry.agent.v1.OtherGuest
+	40,  // 24: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	31,  // 25: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
+	49,  // 26: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	46,  // 27: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
+	39,  // 28: ferry.agent.v1.StatusResponse.held_domains:type_name -> ferry.agent.v1.UnmanagedDomain
+	49,  // 29: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	50,  // 30: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	50,  // 31: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	57,  // 32: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	61,  // 33: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	59,  // 34: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	57,  // 35: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	111, // 36: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	72,  // 37: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	71,  // 38: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	72,  // 39: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	3,   // 40: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
+	75,  // 41: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
+	36,  // 42: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
+	3,   // 43: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
+	112, // 44: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
+	113, // 45: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	114, // 46: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	115, // 47: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	116, // 48: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
+	117, // 49: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	89,  // 50: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	92,  // 51: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	98,  // 52: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	100, // 53: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	91,  // 54: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	97,  // 55: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	93,  // 56: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	94,  // 57: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,   // 58: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	95,  // 59: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	96,  // 60: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	70,  // 61: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,   // 62: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	94,  // 63: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	47,  // 64: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	70,  // 65: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	29,  // 66: ferry.agent.v1.NeedsResponse.DisksEntry.value:type_name -> ferry.agent.v1.LocalDisks
+	30,  // 67: ferry.agent.v1.AdmitResponse.DrivesEntry.value:type_name -> ferry.agent.v1.Drive
+	2,   // 68: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,   // 69: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,   // 70: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,   // 71: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11,  // 72: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13,  // 73: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	17,  // 74: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
+	19,  // 75: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
+	21,  // 76: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
+	23,  // 77: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
+	25,  // 78: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
+	27,  // 79: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
+	32,  // 80: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	34,  // 81: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	73,  // 82: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
+	76,  // 83: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
+	78,  // 84: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
+	43,  // 85: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	41,  // 86: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
+	51,  // 87: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	53,  // 88: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	55,  // 89: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	58,  // 90: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	64,  // 91: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	62,  // 92: ferry.agent.v1.AgentService.Push:input_type -> ferry.agent.v1.PushRequest
+	66,  // 93: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	68,  // 94: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	80,  // 95: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	82,  // 96: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	86,  // 97: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	84,  // 98: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
+	88,  // 99: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	92,  // 100: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	98,  // 101: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	100, // 102: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	102, // 103: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	104, // 104: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	106, // 105: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 106: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 107: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 108: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 109: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 110: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 111: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 112: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 113: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 114: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 115: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 116: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 117: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	33,  // 118: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	35,  // 119: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	74,  // 120: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
+	77,  // 121: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
+	79,  // 122: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
+	45,  // 123: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	42,  // 124: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	52,  // 125: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	54,  // 126: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	56,  // 127: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	60,  // 128: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	65,  // 129: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	63,  // 130: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
+	67,  // 131: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	69,  // 132: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	81,  // 133: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	83,  // 134: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	87,  // 135: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	85,  // 136: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
+	90,  // 137: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	97,  // 138: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	99,  // 139: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	101, // 140: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	103, // 141: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	105, // 142: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	107, // 143: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	106, // [106:144] is the sub-list for method output_type
+	68,  // [68:106] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -7832,7 +7932,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   115,
+			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

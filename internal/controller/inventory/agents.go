@@ -28,6 +28,7 @@ type Report struct {
 	Copies              []*agentv1.Copy
 	Starting            []string // the VMs that it may be launching
 	Unmanaged           []*agentv1.UnmanagedDomain
+	OtherGuests         []*agentv1.OtherGuest      // only of a closed host
 	HeldDomains         []*agentv1.UnmanagedDomain // adopted ones that libvirt may not start there for now
 	UnsavedDefinitions  []string
 	Leftovers           []*agentv1.Leftover
@@ -222,7 +223,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{
-		PushKey: inv.pushKeyOf(name),
+		PushKey: inv.pushKeyOf(name), SearchProcesses: record.Cordoned,
 		Stopped: stopped, Term: inv.Term(), HostsTimeNs: record.Report.Clock.atLeast(), LedgerTimeNs: inv.ledgerTime(),
 	}))
 	ended := time.Now()
@@ -259,7 +260,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		}
 		h.report.Allowances = status.Allowances
 		h.report.Clock = Reading{status.LedgerTimeNs, asked, time.Now()}
-		h.report.Unmanaged = status.Unmanaged
+		h.report.Unmanaged, h.report.OtherGuests = status.Unmanaged, status.OtherGuests
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
 		h.report.LinkMTU, h.report.LacksVectorCodecs = int(status.LinkMtu), !status.VectorCodecs

@@ -11,7 +11,7 @@ import (
 
 // This file is the domains that libvirt runs without Ferry.
 
-// Unmanaged returns a blocker for each such domain of a host.
+// Unmanaged returns a blocker for each such domain of a host, and for any other guest that a search has found there.
 func (inv *Inventory) Unmanaged(host string) []*ferryv1.Blocker {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
@@ -35,6 +35,13 @@ func (inv *Inventory) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
 			b.Cure = fmt.Sprintf("ferry vm adopt %s --at %s; or ferry vm release %[1]s, and move it or shut it down with virsh", domain.Name, h.Name)
 		}
 		blockers = append(blockers, b)
+	}
+	for _, guest := range h.report.OtherGuests {
+		blockers = append(blockers, &ferryv1.Blocker{
+			Kind: ferryv1.BlockedByHost, Subject: h.Name,
+			Reason: fmt.Sprintf("process %d on %s (%s) runs a guest, and Ferry does not manage it", guest.Pid, h.Name, guest.Program),
+			Cure:   "move that guest or shut it down; if a libvirt in a container runs it, name that libvirt's socket in the agent's `libvirt` setting, and adopt it",
+		})
 	}
 	return blockers
 }

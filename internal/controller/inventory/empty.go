@@ -15,7 +15,7 @@ import (
 // noteIfEmpty takes in a host's new report.
 func (inv *Inventory) noteIfEmpty(h *host, status *agentv1.StatusResponse) {
 	holdsSomething := slices.ContainsFunc(status.Copies, func(c *agentv1.Copy) bool { return c.Memory > 0 }) ||
-		len(status.Starting)+len(status.Unmanaged)+len(status.Leftovers)+len(status.UnsettledDisks) > 0
+		len(status.Starting)+len(status.Unmanaged)+len(status.OtherGuests)+len(status.Leftovers)+len(status.UnsettledDisks) > 0
 	h.emptyUnder = ""
 	if status.WithoutLibvirt && !holdsSomething && h.used == 0 && h.report.Asked.After(h.lastGivenVM) && inv.hasVouched(h) {
 		h.emptyUnder = inv.incarnation

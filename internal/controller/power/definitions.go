@@ -137,6 +137,8 @@ func (d *Driver) saveDefinition(ctx context.Context, vm fleet.VM, holdBack bool)
 	if definition != nil {
 		definition.Host, definition.Heirs = vm.Host, nil
 		err = d.storeDefinition(ctx, vm, definition, term.GetRequest())
+	} else if shown.Msg.Undefined {
+		err = d.noteUndefined(ctx, vm, term.GetRequest())
 	}
 	if err == nil { // if this fails, the host offers the definition again
 		_, _ = agent.NoteDefinitionSaved(ctx, connect.NewRequest(&agentv1.NoteDefinitionSavedRequest{Vm: vm.Name, Version: shown.Msg.Version, Incarnation: incarnation}))

@@ -64,6 +64,11 @@ func (d *Driver) fallBackOnStored(ctx context.Context, p *pursuit, isGone bool) 
 	if definition, err = d.storedDefinition(ctx, vm); definition == nil {
 		return nil, "", "Ferry has no copy of its definition", err
 	}
+	if definition.Undefined && !p.goal.NewDisk {
+		mustStay, err = refuseUndefined(p)
+		return nil, "", mustStay, err
+	}
+	definition.Undefined = false // so that an heir may boot it
 	if definition.Host != vm.Host && !slices.Contains(definition.Heirs, vm.Host) {
 		mustStay = fmt.Sprintf("Ferry's copy of its definition is from before it came to its last host, %s, which may also start it again by itself; "+
 			"start it on %[1]s, or keep %[1]s off until the domain is undefined there, and define and adopt it elsewhere by hand", vm.Host)

@@ -50,7 +50,7 @@ func (c *Checker) checkMaintenance(place string) {
 func (c *Checker) checkStillSafe(place string) {
 	began := time.Now()
 	hasCopies := func(h inventory.Host) bool {
-		return h.Report.Answered() && len(h.Report.Copies)+len(h.Report.Unmanaged) > 0
+		return h.Report.Answered() && len(h.Report.Copies)+len(h.Report.Unmanaged)+len(h.Report.OtherGuests) > 0
 	}
 	if !slices.ContainsFunc(c.Fleet.Hosts(place), hasCopies) {
 		return

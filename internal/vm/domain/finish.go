@@ -53,10 +53,9 @@ func (k *domainKeeper) finish(now situation) error {
 	if err := k.expectJobsEnd(now); err != nil {
 		return err
 	}
-	savesPhases := now.Config.Daemon.CanSavePhases()
 	// A libvirt that is told to stop keeps the job's own connection, and so the QEMU, until it has answered on that.
 	if err := cmp.Or(now.arrivalJob, now.daemon).Finish(now.handle()); err != nil {
-		if k.hasFailedBeforeRunning(now, savesPhases, err) {
+		if k.hasFailedBeforeRunning(now, err) {
 			err = errors.Join(err, k.lockAndEdit(func(n *note) { n.Job = jobOpen }))
 		}
 		return err
@@ -85,20 +84,17 @@ func (k *domainKeeper) expectJobsEnd(now situation) error {
 }
 
 // hasFailedBeforeRunning takes the error of Finish. QEMU tells of a resume before the guest runs, and libvirt's events keep their order.
-func (k *domainKeeper) hasFailedBeforeRunning(now situation, savesPhases bool, err error) bool {
+//
+// A daemon that has read the call and hung up may have run the guest. The phase in its status file proves nothing,
+// since it goes on when it cannot save one.
+func (k *domainKeeper) hasFailedBeforeRunning(now situation, err error) bool {
 	if !errors.As(err, new(virt.Error)) {
 		k.update(func() { k.arrivalJob = nil })
-		return now.Job == jobOpen && errors.Is(err, libvirt.ErrUnheard) || savesPhases && now.Config.Daemon.DiedBeforeFinish(now.Spec.Name) && !k.hasHeardResume()
+		return now.Job == jobOpen && errors.Is(err, libvirt.ErrUnheard)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return now.Job == jobOpen && k.await(stopEventWait, func() bool { return k.lastStop != nil }) && k.daemon == now.daemon && !k.heardResume
-}
-
-func (k *domainKeeper) hasHeardResume() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.heardResume
 }
 
 // finishWithoutLibvirt leaves the guest to pay, which runs it at QEMU's monitor, or else to the next libvirt.

@@ -53,7 +53,7 @@ func Orphans(dir string) ([]Orphan, error) {
 // Strays lists the keepers that hold one of these TAPs and are not among the known ones. Their
 // files are in another directory than the agent's, or have been deleted.
 func Strays(taps []string, known []Orphan) (strays []Orphan, err error) {
-	servers, err := ipc.FindServers(processName)
+	servers, err := ipc.FindServers(ProcessName)
 	for _, server := range servers {
 		holdsOne := slices.ContainsFunc(server.TAPs, func(tap string) bool { return slices.Contains(taps, tap) })
 		isKnown := slices.ContainsFunc(known, func(o Orphan) bool { return filepath.Base(o.Socket) == filepath.Base(server.Path) })
@@ -71,7 +71,7 @@ func (o Orphan) dial() (*ipc.Conn, error) {
 	if !errors.Is(err, os.ErrNotExist) {
 		return conn, err
 	}
-	servers, unlisted := ipc.FindServers(processName)
+	servers, unlisted := ipc.FindServers(ProcessName)
 	err = cmp.Or(unlisted, err)
 	for _, server := range servers {
 		if server.Path == o.Socket && conn == nil {

@@ -89,7 +89,7 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	if o.Machine.Memory != nil {
 		files = append(files, o.Machine.Memory)
 	}
-	cmd := hypervisor.Self(processName, o.Machine.Spec.Name)
+	cmd := hypervisor.Self(ProcessName, o.Machine.Spec.Name)
 	orders, err := spawn(ctx, cmd, o, files...)
 	listener.Close()
 	if err != nil {

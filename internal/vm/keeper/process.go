@@ -11,13 +11,14 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-const processName = "ferry-keeper"
+// ProcessName is the name by which a keeper is started.
+const ProcessName = "ferry-keeper"
 
 // Any program that can launch a keeper can be one. Taking over here, and not
 // in main, spares each launch the set-up of the rest of the binary. It also
 // keeps us on the main thread, which traces a hypervisor as it starts.
 func init() {
-	if os.Args[0] == processName {
+	if os.Args[0] == ProcessName {
 		keep()
 		unix.Exit(0) // os.Exit would idle for a second under the race detector
 	}

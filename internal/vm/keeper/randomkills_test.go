@@ -100,7 +100,7 @@ func playAgent(dir string) {
 // keepersOf lists the keepers that have a state file open.
 func keepersOf(stateFile string) (pids []int) {
 	for _, path := range must.Get(filepath.Glob("/proc/[0-9]*/cmdline")) {
-		if line, _ := os.ReadFile(path); !strings.HasPrefix(string(line), processName+"\x00") {
+		if line, _ := os.ReadFile(path); !strings.HasPrefix(string(line), ProcessName+"\x00") {
 			continue
 		}
 		links, _ := filepath.Glob(filepath.Dir(path) + "/fd/*")

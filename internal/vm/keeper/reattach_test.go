@@ -96,7 +96,7 @@ func TestAKeeperIsReplacedThoughNobodyCallsIt(t *testing.T) {
 func TestAGuestOutlivesSuccessorsThatDie(t *testing.T) {
 	t.Parallel()
 	r := start(t, small, false)
-	wanted := fmt.Sprintf("%s\x00%s\x00%d\x00", processName, small.Name, r.Memory().Pid)
+	wanted := fmt.Sprintf("%s\x00%s\x00%d\x00", ProcessName, small.Name, r.Memory().Pid)
 	r.endKeeper(unix.SIGKILL)
 	for delay := range 3 {
 		r.eventually("a successor has been killed", func() bool {
@@ -126,7 +126,7 @@ func TestAnAgentThatHearsASuccessorLateReplacesThatOne(t *testing.T) {
 	if !ipc.AwaitFor(ipc.Descriptor(r.keeper), testTimeout) {
 		t.Fatal("the keeper is still there")
 	}
-	cmd := hypervisor.Self(processName, small.Name)
+	cmd := hypervisor.Self(ProcessName, small.Name)
 	conn := must.Get(spawn(t.Context(), cmd, order{Reattach: true, Agent: r.agent}, r.state.File))
 	r.eventually("the successor has greeted", func() bool { return ipc.Await(conn.Fd(), time.Now()) })
 

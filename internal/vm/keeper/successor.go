@@ -143,7 +143,7 @@ func (t tie) startSuccessor(ctx context.Context, vm string, hypervisorPid int) (
 	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
 	defer cancel()
 	// The hypervisor is no child of this keeper, so the command line says which one it is.
-	cmd, from := hypervisor.Self(processName, vm), t.state.File
+	cmd, from := hypervisor.Self(ProcessName, vm), t.state.File
 	cmd.Args = append(cmd.Args, strconv.Itoa(hypervisorPid))
 	if t.previous != nil {
 		cmd.Path, from = t.previous.path(), t.previous.will

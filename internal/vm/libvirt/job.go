@@ -50,34 +50,6 @@ var arrivalInStatus = regexp.MustCompile(`<job [^>]*async='migration in'[^>]* ph
 // Arrival is Phase for a domain that is being received.
 func (d Daemon) Arrival(name string) Phase { return Phase(d.findInStatus(name, arrivalInStatus)) }
 
-// dyingTime is a guess at how long a killed daemon can hold its lock after its sockets have closed.
-const dyingTime = 200 * time.Millisecond
-
-// DiedBeforeFinish is for a daemon that has hung up on Finish. One that is stopping in good order may still
-// run the guest, so the phase counts only once the daemon has gone.
-func (d Daemon) DiedBeforeFinish(name string) bool {
-	for until := time.Now().Add(dyingTime); d.checkDown() != nil; time.Sleep(time.Millisecond) {
-		if time.Now().After(until) {
-			return false
-		}
-	}
-	return d.Arrival(name) == Prepared && d.CanSavePhases()
-}
-
-// roomForPhases is a guess at what all of a host's domains may need at once. A status takes about 20 kB.
-const roomForPhases, filesForPhases = 4 << 20, 64
-
-// CanSavePhases reports whether the daemon has room to save the status of a domain. If it has
-// not, it only logs that and goes on, so a phase in its file may be an earlier one.
-func (d Daemon) CanSavePhases() bool {
-	var system unix.Statfs_t
-	if unix.Statfs(d.pidFiles(), &system) != nil || system.Flags&unix.ST_RDONLY != 0 {
-		return false
-	}
-	// A total of zero means that there is no limit.
-	return (system.Blocks == 0 || system.Bfree*uint64(system.Bsize) >= roomForPhases) && (system.Files == 0 || system.Ffree >= filesForPhases)
-}
-
 // HandOnArrival is for a daemon that has died with a destination's job open. The next would end that QEMU. This
 // gives the job the last phase of the older protocol, from which it runs the guest instead, before it obeys any command.
 // It fails if the next daemon may have read the old phase, and reports whether it may have read the new one.
