@@ -14,12 +14,13 @@ suggests: [qemu-system-x86, qemu-utils]
 deb:
   compression: zstd
 scripts:
+  preinstall: deploy/debian/preinst
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm
 contents:
   - {src: "${STAGE}/ferry", dst: /usr/bin/ferry, expand: true, file_info: {mode: 0755}}
   - {src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/}
-  - {src: internal/vm/libvirt/hook.sh, dst: /etc/libvirt/hooks/qemu.d/ferry, type: config, file_info: {mode: 0755}}
+  - {src: internal/vm/libvirt/hook.sh, dst: /etc/libvirt/hooks/qemu.d/ferry, file_info: {mode: 0755}}
   - {src: ../qemu.d/ferry, dst: /etc/libvirt/hooks/daemon.d/ferry, type: symlink}
   - {src: "${STAGE}/man/*.1.gz", dst: /usr/share/man/man1/, expand: true}
   - {src: "${STAGE}/bash", dst: /usr/share/bash-completion/completions/ferry, expand: true}

@@ -137,6 +137,9 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse}, Addr: node.Addr,
 		Pins: &libvirt.Pins{Allowed: config.PinnedCPUs},
 	}
+	if err := domains.Markers.LinkProgram(); err != nil {
+		node.Log.Warn("cannot link this program for libvirt's hook, which will run the package's", "error", err)
+	}
 	var disks *localdisk.Host // which are opened before any move begins
 	findDisks := func(id string) (localdisk.Labelled, bool) { return disks.Find(id) }
 	domains.Hook, err = movehook.Open(config.MoveHook, filepath.Join(node.Data, "move-hook"), localvm.JudgeMoves(self.Name, localvm.Records{Ledger: store}, domains, findDisks))

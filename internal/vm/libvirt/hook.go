@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -36,11 +37,28 @@ type Markers string
 // defaultMarkers are those that the package's hook reads.
 const defaultMarkers = "/var/lib/ferry/agent/moving"
 
+// dataLink leads the hook to a data directory other than the default.
+const dataLink = "/etc/libvirt/ferry-data"
+
 // MarkersIn returns those of the agent with this data directory.
 func MarkersIn(data string) Markers { return Markers(filepath.Join(data, "moving")) }
 
 // Hook is the text of a hook that reads these markers.
 func (m Markers) Hook() string { return strings.Replace(hook, defaultMarkers, string(m), 1) }
+
+// program is the link by which the hook finds the agent's program.
+func (m Markers) program() string { return filepath.Join(filepath.Dir(string(m)), "hook") }
+
+// LinkProgram has the hook run this process's program from now on.
+func (m Markers) LinkProgram() error {
+	self, err := os.Executable()
+	if linked, _ := os.Readlink(m.program()); err != nil || linked == self {
+		return err
+	}
+	next := m.program() + ".next"
+	_ = os.Remove(next) // seldom there
+	return cmp.Or(os.Symlink(self, next), os.Rename(next, m.program()), durable.SyncDirOf(next))
+}
 
 // A Marker stands from before a domain's move until this host knows that the domain is its own, or has given its definition up.
 type Marker struct {
@@ -130,8 +148,11 @@ func IsPlaceholder(definition string) bool {
 	return strings.Contains(definition, "<source file='/proc/ferry-probe'/>")
 }
 
-// hookIsWhole is what the hook says to the probe if the daemon has it under both names. An older hook does not.
-const hookIsWhole = "This hook is also the daemon's."
+// What the hook says to the probe if the daemon has it under both names.
+const (
+	hookIsWhole   = "This hook is also the daemon's. It holds adopted domains." // 0.2.0's says only this
+	HookIsCurrent = hookIsWhole + " It runs Ferry's program."
+)
 
 // CheckHook fails unless the daemon obeys these markers, and will call the hook when it starts. It asks the daemon to start a domain that has one.
 func (c *Conn) CheckHook(m Markers) error {
@@ -139,12 +160,14 @@ func (c *Conn) CheckHook(m Markers) error {
 	return err
 }
 
-// CheckHookHolds also fails unless the hook obeys Adoptions. That of an earlier release does not.
-func (c *Conn) CheckHookHolds(m Markers) error {
-	const hookHolds = hookIsWhole + " It holds adopted domains."
-	_, err := hookIsCurrent.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, hookHolds) })
+// CheckHookIsCurrent also fails for the hook of 0.2.0, which is a script that never runs package hook.
+func (c *Conn) CheckHookIsCurrent(m Markers) error {
+	_, err := hookIsCurrent.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, HookIsCurrent) })
 	return err
 }
+
+// CheckHookHolds is CheckHook.
+func (c *Conn) CheckHookHolds(m Markers) error { return c.CheckHook(m) }
 
 var hookWorks, hookIsCurrent memo[struct{}]
 
@@ -170,7 +193,7 @@ func (c *Conn) probeHook(m Markers, words string) error {
 	}
 	cure := fmt.Sprintf("check that Ferry's package has installed %s, and run `systemctl reload libvirtd` (or virtqemud)", HookPath)
 	if m != defaultMarkers {
-		cure = fmt.Sprintf("set markers='%s' in %s, which Ferry's package installs, and run `systemctl reload libvirtd` (or virtqemud)", m, HookPath)
+		cure = fmt.Sprintf("run `ln -sfn %s %s`, ", filepath.Dir(string(m)), dataLink) + cure
 	}
 	if err != nil && !strings.Contains(err.Error(), "/proc/ferry-probe") {
 		cure += fmt.Sprintf("; libvirt said: %v", err)

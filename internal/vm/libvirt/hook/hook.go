@@ -1,0 +1,49 @@
+// Package hook is what libvirt runs before it starts a domain, after a domain has ended, and when
+// its own daemon starts. It does what must come before libvirt's next step, whether or not any
+// other process of Ferry's is alive.
+//
+// libvirt waits for the hook with the domain locked, so nothing here may call libvirt. The stub,
+// ../hook.sh, passes on only the calls that this package needs, and only for Ferry's own domains.
+package hook
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// A Domain is the subject of a call.
+type Domain struct {
+	Name       string
+	UUID       string
+	Definition []byte // as QEMU is about to run it, or last ran it
+	Markers    libvirt.Markers
+	Adoptions  libvirt.Adoptions
+}
+
+// Run carries out one of libvirt's operations on the domain with that UUID. An error at `prepare`
+// or `start` keeps the domain from starting, and libvirt shows it to whoever asked.
+func Run(operation string, markers libvirt.Markers, id string, input io.Reader) error {
+	definition, err := io.ReadAll(input)
+	if err != nil {
+		return err
+	}
+	var named struct {
+		Name string `xml:"name"`
+	}
+	if err := xml.Unmarshal(definition, &named); err != nil {
+		return fmt.Errorf("read the definition of %s: %w", id, err)
+	}
+	d := Domain{Name: named.Name, UUID: id, Definition: definition, Markers: markers, Adoptions: libvirt.AdoptionsForHook(markers, id)}
+	switch operation {
+	case "prepare":
+		return d.prepare()
+	case "start":
+		return d.leaveBridges()
+	case "stopped":
+		return libvirt.NoteFinalDefinition(d.Name, d.UUID, d.Definition)
+	}
+	return fmt.Errorf("libvirt's hook has no operation %q", operation)
+}
