@@ -25,8 +25,9 @@ const (
 	DaemonHookPath = "/etc/libvirt/hooks/daemon.d/ferry"
 )
 
-// InstallHook is a shell's command that installs its input as the hook, as the package would. It is for labs.
-const InstallHook = "{ install -D /dev/stdin " + HookPath + " && mkdir -p /etc/libvirt/hooks/daemon.d && ln -sf ../qemu.d/ferry " + DaemonHookPath + "; }"
+// InstallHook is a shell's command that installs its input as the hook, as the package would. It is for labs,
+// in which the first process has the package's program.
+const InstallHook = "{ sed s,/usr/bin/ferry,/proc/1/exe, | install -D /dev/stdin " + HookPath + " && mkdir -p /etc/libvirt/hooks/daemon.d && ln -sf ../qemu.d/ferry " + DaemonHookPath + "; }"
 
 //go:embed hook.sh
 var hook string
