@@ -488,7 +488,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1003: an evacuation boots an old definition's image](bug-1003-an-evacuation-boots-an-old-definition.md) | Fixed for snapshots. |
 | [Bug 1004: a touched or absent CD keeps a dead host's domain off](bug-1004-a-touched-cd-stops-an-evacuation.md) | Fixed in part. |
 | [Bug 1005: a stopped transient domain cannot start once an image is replaced](bug-1005-a-transient-domains-replaced-image.md) | Fixed. |
-| [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Open. |
+| [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Fixed. |
+| [Bug 1201: a restart of libvirtd kills a domain if `/run` is full or a hook fails](bug-1201-a-full-run-or-a-failing-hook.md) | Fixed. |
 | [Bug 1020: a rack is called safe as a host with a VM changes into it](bug-1020-a-host-joins-a-rack-during-its-check.md) | Fixed. |
 | [Bug 1021: a return takes a VM to a host that it had left before the drain](bug-1021-a-home-that-the-vm-had-left.md) | Fixed. |
 | [Bug 1022: a preparation with --ignore-spread would take 1000 hours](bug-1022-a-preparation-that-ignores-spread.md) | Fixed. |
