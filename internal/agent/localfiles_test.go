@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -60,12 +61,35 @@ func TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt(t *testing.T) {
 	must.Do(t, err)
 	clone := template
 	clone.Name, clone.Guest.Disk = "web", filepath.Join(files.dirs[0], "web.qcow2")
-	must.Get(exec.Command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", "db.raw", clone.Guest.Disk).Output())
 	kept := []fleet.VM{template}
 	writers := &diskWriters{clones: openCloneList(t.TempDir()), dirs: files.dirs, kept: func() []fleet.VM { return kept }}
 	must.Do(t, writers.checkOwn(t.Context(), set, 0))
+	must.Get(exec.Command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", "db.raw", clone.Guest.Disk).Output())
 	kept = append(kept, clone)
 	if err := writers.checkOwn(t.Context(), set, 0); err == nil || !strings.Contains(err.Error(), "web reads") {
 		t.Errorf("got %v, want a refusal that names the clone", err)
+	}
+}
+
+// Bug K6.
+func TestAGuestsLocalDiskStaysWithAnOverlayThatBelongsToNoVM(t *testing.T) {
+	for _, name := range []string{"web.qcow2", "clones/of/db/web.img"} {
+		files, template := guestWithLocalDisk(t)
+		set, _, err := files.ofGuest(template.Spec)
+		must.Do(t, err)
+		writers := &diskWriters{clones: openCloneList(t.TempDir()), dirs: files.dirs, kept: func() []fleet.VM { return []fleet.VM{template} }}
+		overlay := filepath.Join(files.dirs[0], name)
+		must.Do(t, os.MkdirAll(filepath.Dir(overlay), 0o755))
+		base := must.Get(filepath.Rel(filepath.Dir(overlay), template.Guest.Disk))
+		must.Get(exec.Command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", base, overlay).Output())
+		if err := writers.checkOwn(t.Context(), set, 0); err == nil || !strings.Contains(err.Error(), overlay+" reads") {
+			t.Errorf("got %v, want a refusal that names %s", err, overlay)
+		}
+
+		// The guest has written its disk since, as after a block commit.
+		must.Do(t, os.Chtimes(template.Guest.Disk, time.Time{}, time.Now().Add(time.Second)))
+		if err := writers.checkOwn(t.Context(), set, 0); err != nil {
+			t.Errorf("an overlay that is of no use keeps the disk here: %v", err)
+		}
 	}
 }

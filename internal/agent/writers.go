@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,7 +72,7 @@ func (w *diskWriters) checkUnused(ctx context.Context, set localdisk.Set, path s
 	}, "%s is an image of %s")
 }
 
-// A finder names a VM that uses a file, or nobody. It passes over the set's own VM.
+// A finder names a VM or an overlay that uses a file, or nobody. It passes over the set's own VM.
 type finder func(ctx context.Context, path string, own localdisk.Set, domains []libvirt.Use) (string, error)
 
 // checkPaths words its refusal by a format that takes the path and the VM.
@@ -129,7 +130,10 @@ func (w *diskWriters) findReader(_ context.Context, path string, own localdisk.S
 			return vm.Name, nil
 		}
 	}
-	return w.clones.findStalled(shares, path, own.VM), err
+	if clone := w.clones.findStalled(shares, path, own.VM); clone != "" || err != nil {
+		return clone, err
+	}
+	return shares.FindOverlay(append(slices.Clone(w.dirs), libvirt.ImagesDir), path), nil
 }
 
 // domainsSince gives up on a listing that stalls, which then holds up no later one.

@@ -289,7 +289,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 539: a restarted spread group is down all at once](bug-539-a-spread-group-boots-together.md) | Fixed in part. |
 | [Bug 540: `vm reboot` leaves a VM stopped](bug-540-a-reboot-loses-its-room.md) | Fixed. |
 | [Bug 541: an evacuation misses VMs, boots stopped ones, or fails for a prepared host](bug-541-the-wrong-vms-are-evacuated.md) | Fixed. |
-| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed in part. |
+| [Bug 542: a stopped VM goes to a host where it cannot start](bug-542-a-stopped-vm-cannot-start.md) | Fixed. |
 | [Bug 543: VMs go to an excluded rack, or to a cordoned host](bug-543-exclusions-and-cordons.md) | Fixed. |
 | [Bug 544: agents ignore `--ignore-spread` and `--spread=false`](bug-544-agents-ignore-waived-spread.md) | Fixed. |
 | [Bug 545: returns forget VMs in silence](bug-545-returns-forget-vms.md) | Fixed. |
@@ -513,6 +513,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1210: a drain shuts VMs down, and only then queues for their disks](bug-1210-off-while-it-queues.md) | Fixed. |
 | [K20: a rollout finds nothing old, while VMs run old libraries](bug-k20-old-libraries.md) | Fixed. |
 | [K22: a guest that powers off between two keepers is listed as lost](bug-k22-a-power-off-between-two-keepers.md) | Fixed. |
+| [K6: a linked clone that belongs to no VM loses its base](bug-k6-an-overlay-of-no-vm.md) | Fixed in part. |
 | [K23: a recovery reports a failure although the guest runs](bug-k23-a-recovery-without-libvirtd.md) | Fixed. |
 | [K24: a move that never began is called aborted, although its VM may have died](bug-k24-aborted-with-a-silent-source.md) | Fixed. |
 | [K40: a guest's console gives orders to the operator's terminal](bug-k40-a-guest-commands-a-terminal.md) | Fixed. |

@@ -1,0 +1,14 @@
+# K6: a linked clone that belongs to no VM loses its base
+
+Fixed in part.
+
+**How it showed.** A drain took a stopped VM's disk from under an overlay that no VM or domain named.
+
+**Fix.** Before a stopped VM's disk leaves, its host reads the headers of the files beside the disk, and in and under its directories for guests. An overlay keeps the disk there, and the dry run names the overlay.
+[An earlier entry](../older-limits-of-disks.md) feared that a forgotten overlay would keep a VM for good. But an overlay is useless once its base has been written, so one that is older than the base's last write does not count. That covers what a block commit leaves.
+
+**Leaving the old file at its path, read-only, was considered.** Only a live copy may have the real name, since libvirt and root ignore a file's mode, and would boot the old disk. Every stopped VM that moved would also hold its space for good.
+
+**What is left.** The search omits shares and other directories, and ends after 3 s. So the lists of [bug 762](bug-762-a-neighbours-stalled-share.md) stay.
+
+**Test.** `TestAGuestsLocalDiskStaysWithAnOverlayThatBelongsToNoVM`. `TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt` had required the old behaviour, and now makes its overlay after its control.
