@@ -100,3 +100,22 @@ func TestNoRebootBootsAnOldDefinitionThatWasMadeDuringItsShutdown(t *testing.T) 
 		})
 	}
 }
+
+// Bug 801.
+func TestADomainIsLeftRunningIfItsHostLacksWhatItsNextBootNeeds(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.sh("ip link add backup type bridge; mkdir %s/logs", l.shared)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + "<interface type='bridge'><source bridge='backup'/><model type='virtio'/></interface>")
+	const reboot = "vm reboot db --force"
+
+	here.sh("ip link delete backup")
+	l.expect(3, reboot, "was left running", "bridge backup")
+	here.sh("ip link add backup type bridge")
+	here.sh(`echo "<serial type='file'><source path='%[1]s/logs/db'/><target port='1'/></serial>" | virsh attach-device db /dev/stdin --config; rmdir %[1]s/logs`, l.shared)
+	l.expect(3, reboot, "was left running", "/logs")
+	l.wantNoShutdown()
+
+	here.sh("mkdir %s/logs", l.shared)
+	l.expect(0, reboot)
+	here.awaitTicks("db")
+}

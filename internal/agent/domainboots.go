@@ -43,6 +43,10 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	if req.Msg.ToRestart {
 		if err := a.checkRestartable(ctx, record.VM); err != nil {
 			answer.ObstacleToRestart = err.Error()
+		} else if req.Msg.Stays {
+			if err := a.domains.CheckNextBootHere(ctx, record.VM.Spec); err != nil {
+				answer.ObstacleToRestart = err.Error()
+			}
 		}
 	}
 	if errors.Is(err, domain.ErrNoDefinition) {

@@ -10,6 +10,9 @@ Fixed. An independent review of the promises found it.
 
 **Cost.** A reboot just after such a move can wait for 20 s before it is refused.
 
-**What is left.** libvirt may refuse a boot for other reasons, such as a deleted bridge.
+**The host's other dependencies.** A domain that is to stay now gets a destination's lookups on its own host (`CheckNextBootHere`): bridges, networks, filters, secrets, huge pages, files and directories.
+The whole admission was considered. It applies `domains-may-use`, which would refuse a host's own domains.
 
-**Test.** `TestADomainThatCouldNotBootAgainIsLeftRunning` has the missing CD and the unlinked disk. The stranded disk was checked only with the review's script, once.
+**What is left.** Only a boot shows whether QEMU accepts a definition, or a device that is passed through. A domain that reboots onto another host is not checked for what both hosts lack.
+
+**Tests.** `TestADomainIsLeftRunningIfItsHostLacksWhatItsNextBootNeeds` has a bridge and a directory. `TestADomainThatCouldNotBootAgainIsLeftRunning` has the missing CD and the unlinked disk. The stranded disk was checked only with the review's script, once.

@@ -4744,7 +4744,9 @@ type ShowDefinitionRequest struct {
 	// The domain is to be shut down and booted again. Older agents ignore this.
 	ToRestart bool `protobuf:"varint,20,opt,name=to_restart,json=toRestart,proto3" json:"to_restart,omitempty"`
 	// Show only what the host knows without asking any storage. Older agents ignore this.
-	Outline       bool `protobuf:"varint,21,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline bool `protobuf:"varint,21,opt,name=outline,proto3" json:"outline,omitempty"`
+	// With to_restart: the domain is to boot on this host, which must have all that it needs for that.
+	Stays         bool `protobuf:"varint,37,opt,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4824,6 +4826,13 @@ func (x *ShowDefinitionRequest) GetToRestart() bool {
 func (x *ShowDefinitionRequest) GetOutline() bool {
 	if x != nil {
 		return x.Outline
+	}
+	return false
+}
+
+func (x *ShowDefinitionRequest) GetStays() bool {
+	if x != nil {
+		return x.Stays
 	}
 	return false
 }
@@ -7385,7 +7394,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xd3\x01\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xe9\x01\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
@@ -7394,7 +7403,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\fR\x05saved\x12\x1d\n" +
 	"\n" +
 	"to_restart\x18\x14 \x01(\bR\ttoRestart\x12\x18\n" +
-	"\aoutline\x18\x15 \x01(\bR\aoutline\"\xa9\x02\n" +
+	"\aoutline\x18\x15 \x01(\bR\aoutline\x12\x14\n" +
+	"\x05stays\x18% \x01(\bR\x05stays\"\xa9\x02\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/adoption"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -178,7 +181,7 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(d.reserveRoomToGrow(ctx, p, spec, stays), d.checkRestartable(ctx, vm.VM)); err != nil {
+		if err := cmp.Or(d.reserveRoomToGrow(ctx, p, spec, stays), d.checkRestartable(ctx, vm.VM, stays)); err != nil {
 			return err
 		}
 	} else if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
@@ -202,13 +205,17 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 	return d.checkHostWouldBoot(ctx, next, p)
 }
 
-// checkRestartable fails if a domain's host says that the domain could not boot again from the disks that it has open.
-func (d *Driver) checkRestartable(ctx context.Context, vm fleet.VM) error {
-	obstacle, err := d.obstacleToRestart(ctx, vm)
-	if obstacle != "" {
+// checkRestartable fails if a domain's host says that the domain could not boot again from the disks
+// that it has open. If the domain stays, its host must also have all else that the next boot needs.
+func (d *Driver) checkRestartable(ctx context.Context, vm fleet.VM, stays bool) error {
+	shown, err := d.Fleet.AgentOf(vm.Host).ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, ToRestart: true, Stays: stays}))
+	if err != nil {
+		return outcome.FromAgent("check that "+vm.Name+" could boot", vm.Host, err)
+	}
+	if obstacle := shown.Msg.ObstacleToRestart; obstacle != "" {
 		return wouldNotBoot(vm.Name, vm.Host, obstacle)
 	}
-	return err
+	return nil
 }
 
 // reserveRoomToGrow fails if an edit has enlarged a running domain, and it would not fit where it is to boot.

@@ -1,0 +1,52 @@
+package libvirt
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	virt "github.com/digitalocean/go-libvirt"
+)
+
+// CheckNextBootHere fails if a running domain's next boot needs something that this host lacks, such
+// as a bridge that has been deleted under the guest. It makes a destination's lookups, but only
+// those whose failure is sure to stop a boot. It leaves the disks to CheckRestartable.
+func (c *Conn) CheckNextBootHere(domain virt.Domain) error {
+	text, _, err := c.nextDefinition(domain)
+	if err != nil {
+		return err
+	}
+	return c.eachDependencyOf(text, false, func(host surveyor, d dependency) error {
+		if !host.isEssential(d) {
+			return nil
+		}
+		found, err := host.lookUp(d)
+		switch {
+		case errors.Is(err, os.ErrPermission): // libvirt opens some files as root, and gives others to QEMU
+			return nil
+		case isMissing(err):
+			return fmt.Errorf("its next boot would fail: this host has no %v; see `virsh dumpxml --inactive`", d)
+		case err == nil && d.kind == secret && !found.HasValue:
+			return fmt.Errorf("its next boot would fail: the %v has no value; run `virsh secret-set-value`", d)
+		}
+		return err
+	})
+}
+
+// isEssential reports whether libvirt refuses to start a domain without the dependency.
+func (s surveyor) isEssential(d dependency) bool {
+	switch d.kind {
+	case bridge, hostInterface, virtualNetwork, networkFilter, secret, machineType, hugePagePool, directory:
+		return true
+	case plainFile:
+		return d.name != s.definition.variablesTemplate() // a domain that runs has its own variables
+	}
+	return false
+}
+
+func (d *Definition) variablesTemplate() string {
+	if d.xml.OS == nil || d.xml.OS.NVRam == nil {
+		return ""
+	}
+	return d.xml.OS.NVRam.Template
+}
