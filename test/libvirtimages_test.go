@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -66,17 +65,32 @@ func TestADryRunVetsAnImageThatComesWithoutADisk(t *testing.T) {
 	there.awaitTicks("db")
 }
 
+// Bug 992.
 func TestADrainBringsAnImageThatWasRewrittenAfterItsPreparation(t *testing.T) {
 	const image = libvirt.ImagesDir + "/seed.iso"
-	l, here, _ := newLabWithDrives(t)
+	l, here, there := newLabWithDrives(t)
 	here.sh("cp %s %s", l.image("first.iso", 'B'), image)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(image, "raw", "vdb", "<readonly/>"))
 	l.ferry("drain", here.name, "--prepare")
-	here.sh("cp %s %s", l.image("second.iso", 'C'), image)
+	second := l.image("second.iso", 'C')
+	here.sh("cp %s %s", second, image)
 
-	bug := knownbug.Expect(t, 992, "has other contents here")
-	defer bug.End()
-	if drained := l.try("drain", here.name, "--deadline", "1m"); drained.code != 0 {
-		bug.Error(drained)
-	}
+	l.expect(0, "drain "+here.name+" --deadline 2m")
+	there.awaitTicks("db")
+	there.sh("cmp %s %s", second, image)
+}
+
+// Bug 992.
+func TestADrainBringsAnImageAgainThatWasDeletedAfterItsPreparation(t *testing.T) {
+	const image = libvirt.ImagesDir + "/seed.iso"
+	l, here, there := newLabWithDrives(t)
+	seed := l.image("seed.iso", 'B')
+	here.sh("cp %s %s", seed, image)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(image, "raw", "vdb", "<readonly/>"))
+	l.ferry("drain", here.name, "--prepare")
+	there.sh("rm %s", image)
+
+	l.expect(0, "drain "+here.name+" --deadline 2m")
+	there.awaitTicks("db")
+	there.sh("cmp %s %s", seed, image)
 }

@@ -8,9 +8,13 @@ That check now covers each local, read-only image, by its inode, size and last w
 
 `TestADrainBringsAnImageThatWasAttachedAfterItsPreparation` failed without the fix. The review's cases of a CD and of a commit each passed once with it. It costs two `stat` calls for each image, outside the pause, and a new attempt if an image is only touched.
 
-## What is left
+## A domain that writes no local disk
 
-An independent review of the fix found two cases, both of a domain that writes no local disk. The drain tries another host, and leaves the domain behind if there is none.
+An independent review of that fix found two more cases.
 
-- The CD is rewritten under its old name. The copy that the preparation left then bars that destination, since [only a disk's move replaces such a copy](bug-964-a-leftover-base.md). The first fix made that drain wait for its deadline, so this case now fails at once again, and names the file.
-- Somebody deletes the destination's copy after the preparation. A second drain copies it again.
+- The CD is rewritten under its old name. The preparation's copy then barred the destination, since [only a disk's move replaced such a copy](bug-964-a-leftover-base.md). The agent now also remembers the images that came without a disk, until their VM arrives.
+- Somebody deletes the destination's copy. A refusal of a prepared attempt no longer rules its host out, so a fresh attempt follows, whatever has changed.
+
+`TestADrainBringsAnImageThatWasRewrittenAfterItsPreparation` was the marked test. The other is `TestADrainBringsAnImageAgainThatWasDeletedAfterItsPreparation`.
+
+**What is left.** Such a move leaves no label, and the agent keeps its list in memory. A list on disk would have to be cleared durably inside the pause. So after a restart of the destination's agent, the old copy bars that host, and the refusal names the file.

@@ -24,6 +24,9 @@ type Stamp struct {
 // leftBases returns the bases that were brought for a set which has not arrived since.
 func (h *Host) leftBases(id string) map[string]Stamp {
 	left := map[string]Stamp{}
+	if alone, found := h.broughtAlone.Load(id); found {
+		maps.Copy(left, alone.(map[string]Stamp))
+	}
 	if known, _ := h.Find(id); known.Label.Drop().MayDelete() {
 		maps.Copy(left, known.Brought)
 	}
@@ -36,7 +39,7 @@ func (h *Host) OutdatedBases(set Set) (paths []string) {
 	left := h.leftBases(set.ID)
 	for _, f := range set.Files {
 		brought, isLeft := left[f.Path]
-		if !isLeft || !set.HasDisk() || f.ReadOnly && f.Modified == brought.Modified {
+		if !isLeft || f.ReadOnly && f.Modified == brought.Modified {
 			continue
 		}
 		isNeeded := slices.ContainsFunc(h.Known(), func(other Labelled) bool {

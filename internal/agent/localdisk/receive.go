@@ -113,9 +113,13 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 func (h *Host) acceptReadOnly(set Set, from, move string, admit Admit) error {
 	h.beginning.Lock()
 	defer h.beginning.Unlock()
-	err := h.preparePlaces(set)
+	if err := h.preparePlaces(set); err != nil {
+		return err
+	}
+	set.Brought = h.leftBases(set.ID)
+	a, err := h.openArrival(set, from, move, admit)
 	if err == nil {
-		_, err = h.openArrival(set, from, move, admit)
+		h.broughtAlone.Store(set.ID, a.set.Brought)
 	}
 	return err
 }

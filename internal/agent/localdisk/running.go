@@ -300,6 +300,9 @@ func (o *Outgoing) close() {
 // handover. If it fails, the action must not be taken. It does nothing for disks that have no label
 // here.
 func (h *Host) Before(id string, action handover.Action, move string) error {
+	if _, arrives := action.(handover.Resume); arrives {
+		h.broughtAlone.Delete(id)
+	}
 	known, found := h.Find(id)
 	if !found || known.Label.State == "" || known.Label.State == handover.DiskDamaged && h.config.GateOf(known.VM) != fleet.Staged && action != (handover.Tell{Word: handover.Discarded}) {
 		return nil

@@ -54,7 +54,7 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	if err != nil {
 		return err
 	}
-	if admit == nil || !slices.ContainsFunc(set.Files, File.isLacking) {
+	if admit == nil || !slices.ContainsFunc(set.Files, File.isLacking) && len(h.OutdatedBases(set)) == 0 {
 		return link.send(message{Unneeded: true})
 	}
 	if err := link.send(message{}); err != nil {

@@ -294,7 +294,7 @@ func (m *Outbound) expectMigration(g *migration) error {
 // copied such images. The destination would refuse the domain for good, whereas a new attempt copies the image.
 func (m *Outbound) isNewImage(image libvirt.File) bool {
 	before, known := m.localImages[filepath.Clean(image.Path)]
-	if image.Drive == "" || known && len(m.localDisks) == 0 { // only the copy of a disk replaces an outdated image
+	if image.Drive == "" {
 		return false
 	}
 	now, err := os.Stat(image.Path)

@@ -355,6 +355,9 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		t.SetState(TaskAborted, report.Reason)
 		return
 	}
+	if report.Incompatible && a.WasPrepared() && !t.Parent.Ahead {
+		return // the host may only lack what has changed since the preparation, which a new attempt brings
+	}
 	if report.Incompatible && report.Reason != "" {
 		t.ruleOut(a.To, report)
 		return
