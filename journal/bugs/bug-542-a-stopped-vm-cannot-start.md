@@ -10,7 +10,9 @@ Fixed. Independent reviews of the design and of maintenance found it.
 
 **The start.** `vm start` preferred a guest's own host even on probation. A guest now leaves a host that has failed more than once. One failure is forgiven, since that is often why the guest has to be started. A reboot, a domain, and a guest whose disk is local or not identified stay on their own host.
 
-**If no host could start the VM,** it still goes to the nearest thing to one. No choice is better: by the premise no open host can start it, and its own is about to lose power. On an open host it can start as soon as room is made, and a return brings it home.
-Refusing the drain would hold up a maintenance for a VM that does not run. No independent review has judged this argument.
+**If no host could start the VM,** and it has local disks, the drain is refused. With `--partial` it goes to the nearest thing to such a host, and can start as soon as room is made there.
+A VM without local disks blocks nothing, since `ferry vm start` chooses its host anew. Each stopped VM is judged alone, since it takes no room, and the room may be taken after the drain has begun.
 
-**Tests.** `TestAStoppedVMGoesWhereItCouldStart`, and `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation`, which was the marked test.
+Leaving the VM on its host was considered. That holds up no maintenance, but nobody could then start the VM until its end, and its only disk would stay on a host that may be failing.
+
+**Tests.** `TestADrainTiesNoStoppedVMToAHostThatCannotStartIt`, `TestAStoppedVMGoesWhereItCouldStart`, and `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation`, which was the marked test.

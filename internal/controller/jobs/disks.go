@@ -91,7 +91,7 @@ func (r *Runner) askOfStoppedDisks(pending *job.Admission, draft *job.Job) {
 	for host, answer := range fleet.InOrder(answers) {
 		record, _ := r.fleet.Host(host)
 		for _, name := range byHost[host] {
-			pending.AddStoppedDisks(record.Host, disksOf(answer.Disks[name], host))
+			pending.AddStoppedDisks(name, record.Host, disksOf(answer.Disks[name], host))
 			if answer.Disks[name] != nil {
 				withDisks = append(withDisks, name)
 			}

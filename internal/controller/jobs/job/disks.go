@@ -16,13 +16,14 @@ import (
 
 // stoppedDisks are copied after the running VMs have moved, one at a time from each host.
 type stoppedDisks struct {
+	vms   []string
 	size  fleet.Bytes
 	times map[string]time.Duration // by host
 }
 
 // AddStoppedDisks adds one stopped VM's local disks to the estimate. Their destination is chosen
 // later, so it is assumed to have no spare, and to be as fast as their present host.
-func (a *Admission) AddStoppedDisks(host fleet.Host, disks plan.Disks) {
+func (a *Admission) AddStoppedDisks(vm string, host fleet.Host, disks plan.Disks) {
 	if disks.Size == 0 || host.Link <= 0 {
 		return
 	}
@@ -32,6 +33,7 @@ func (a *Admission) AddStoppedDisks(host fleet.Host, disks plan.Disks) {
 	link, drive := diskqueue.Copy{Job: a.draft, Link: host.Link}.Rate(), disks.Drives[host.Name]
 	drive.Has = 0
 	disks.Drives = map[string]plan.Drive{host.Name: drive}
+	a.stopped.vms = append(a.stopped.vms, vm)
 	a.stopped.size += disks.Size
 	a.stopped.times[host.Name] = min(a.stopped.times[host.Name]+min(link.Time(disks.Size), fleet.Forever/4)+disks.TimeAtDrives(host.Name, host.Name, link), fleet.Forever/4)
 }

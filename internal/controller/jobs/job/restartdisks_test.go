@@ -215,7 +215,7 @@ func TestTheEstimateForStoppedVMsCountsTheCapAndTheDestinations(t *testing.T) {
 		d := newColdDrain(&ferryv1.Order{Bandwidth: float64(story.limit)}, 0, 0, time.Hour)
 		a := NewAdmission(d.job)
 		for i := range story.sources {
-			a.AddStoppedDisks(fleet.Host{Name: fmt.Sprint("r0h", i), Link: fleet.Gbit}, plan.Disks{Size: fleet.GiB})
+			a.AddStoppedDisks(fmt.Sprint("vm", i), fleet.Host{Name: fmt.Sprint("r0h", i), Link: fleet.Gbit}, plan.Disks{Size: fleet.GiB})
 		}
 		if takes := a.stopped.time(d.job, d.view()); takes < story.atLeast || takes > 2*story.atLeast {
 			t.Errorf("with %s, the estimate is %v, want about %v", name, takes, story.atLeast)

@@ -38,8 +38,9 @@ type Trial struct {
 	clones []*plan.Transfer // of booked, as they would be beside the new job; and then its rivals' future moves
 	outage outage
 
-	copiesAhead  []diskqueue.Copy // of the running jobs' restarts
-	restartBytes fleet.Bytes      // that the draft's restarts copy
+	stoppedWithDisks []string         // the stopped VMs that have local disks
+	copiesAhead      []diskqueue.Copy // of the running jobs' restarts
+	restartBytes     fleet.Bytes      // that the draft's restarts copy
 
 	unprofiled          []*Task // the extra tasks that the trial has added
 	restartsMoves       bool    // see trialPlan.restartUnsent
@@ -128,6 +129,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	}
 	t.clones = append(t.clones, s.futureMoves(s.rivals(a.draft), a.draft, t.booked, v)...)
 	t.outage = s.outageBefore(a.draft, v)
+	t.stoppedWithDisks = a.stopped.vms
 	t.copiesAhead = s.copiesBefore(a.draft, v, now)
 	return t
 }
@@ -236,7 +238,7 @@ func (t *Trial) Plan() {
 		}
 	}
 	t.checkPausesFitWindow()
-	t.Blockers = slices.Concat(t.unmovable, t.Blockers, t.restartsOutsideWindow())
+	t.Blockers = slices.Concat(t.unmovable, t.Blockers, t.restartsOutsideWindow(), t.findUnstartable())
 	t.planCopies()
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
