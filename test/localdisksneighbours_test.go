@@ -110,11 +110,17 @@ func TestATemplateStaysWithAStoppedTransientClone(t *testing.T) {
 	here.adoptOther("clone", diskXML(overlay, "qcow2", "vda", ""))
 	here.sh("virsh undefine clone")
 	l.expect(0, "vm stop clone --force")
-	if said := l.ferry("drain", "r0h0"); !here.succeeds("test -e %s", template) {
-		t.Fatal("the template has left its clone:", said)
+	wantKeptBy := func(reader string) {
+		said := strings.Join(strings.Fields(l.ferry("drain", "r0h0")), " ")
+		if !here.succeeds("test -e %s", template) || !strings.Contains(said, "that "+reader+" reads") {
+			t.Fatalf("the template had to stay with %s: %s", reader, said)
+		}
+		l.expect(0, "undrain r0h0")
 	}
+	wantKeptBy("clone")
 	l.expect(0, "vm release clone")
-	l.expect(0, "undrain r0h0")
+	wantKeptBy(overlay) // bug K6
+	here.sh("rm %s", overlay)
 	if said := l.ferry("drain", "r0h0"); l.vm("db").Host != "r1h0" {
 		t.Error("a clone that is gone has held the template back:", said)
 	}

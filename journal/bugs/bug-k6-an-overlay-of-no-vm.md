@@ -12,3 +12,4 @@ Fixed in part.
 **What is left.** The search omits shares and other directories, and ends after 3 s. So the lists of [bug 762](bug-762-a-neighbours-stalled-share.md) stay.
 
 **Test.** `TestAGuestsLocalDiskStaysWithAnOverlayThatBelongsToNoVM`. `TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt` had required the old behaviour, and now makes its overlay after its control.
+`TestATemplateStaysWithAStoppedTransientClone` had required it too, of a clone that is released. It now asks that the template stays until the overlay is deleted.
