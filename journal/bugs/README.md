@@ -476,7 +476,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 985: a stop spoils a transient domain's definition if an image is away](bug-985-a-stop-without-an-image.md) | Fixed. |
 | [Bug 990: a guard needs memory, and a running VM is killed](bug-990-a-guard-that-needs-memory.md) | Fixed. |
 | [Bug 991: a domain that names its base cannot go to a host that has it](bug-991-a-named-base.md) | Fixed. |
-| [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed in part. |
+| [Bug 992: a drain gives up a domain whose CD changed after the preparation](bug-992-an-image-after-the-preparation.md) | Fixed. |
 | [Bug 993: a dry run passes an image that the move refuses](bug-993-an-image-without-a-disk.md) | Fixed in part. |
 | [Bug 994: a host refuses to boot its own transient domain](bug-994-a-hosts-own-transient-domain.md) | Fixed. |
 | [Bug 995: a replaced base is taken for a replaced CD](bug-995-a-base-taken-for-a-cd.md) | Fixed. |

@@ -79,10 +79,6 @@ type Host struct {
 	beginning sync.Mutex // held while a move claims its files and its room
 	arrivals  sync.Map   // by arrivalKey, each *arrival that has not ended
 
-	// broughtAlone has, by ID, the Set.Brought of a move that had only read-only files, and so left no
-	// note. The VM's arrival removes the entry. The next agent knows of none, and so deletes none.
-	broughtAlone sync.Map
-
 	measuring sync.Mutex
 	speeds    map[uint64]Speed // by drive
 

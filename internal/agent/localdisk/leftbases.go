@@ -1,14 +1,19 @@
 package localdisk
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -24,13 +29,29 @@ type Stamp struct {
 // leftBases returns the bases that were brought for a set which has not arrived since.
 func (h *Host) leftBases(id string) map[string]Stamp {
 	left := map[string]Stamp{}
-	if alone, found := h.broughtAlone.Load(id); found {
-		maps.Copy(left, alone.(map[string]Stamp))
+	if text, err := os.ReadFile(h.broughtPath(id)); err == nil { // most VMs have no such list
+		_ = json.Unmarshal(text, &left) // a damaged list allows no deletion
 	}
 	if known, _ := h.Find(id); known.Label.Drop().MayDelete() {
 		maps.Copy(left, known.Brought)
 	}
 	return left
+}
+
+// broughtPath is where the host keeps Set.Brought for a move that has only read-only files, and so no note.
+func (h *Host) broughtPath(id string) string {
+	return filepath.Join(h.config.NotesDir, fmt.Sprintf("%.16x.brought", sha256.Sum256([]byte(id))))
+}
+
+func (h *Host) saveBrought(set Set) error {
+	text, _ := json.Marshal(set.Brought) // of plain fields, so it cannot fail
+	return cmp.Or(durable.MkdirAll(h.config.NotesDir, 0o700), durable.WriteFile(h.broughtPath(set.ID), text))
+}
+
+// forgetBrought makes the files that a move has brought ordinary images of this host. It runs in the
+// background, because the VM is paused. A list that outlasts a crash still deletes no file that is in use.
+func (h *Host) forgetBrought(id string) {
+	go func() { _ = durable.Remove(h.broughtPath(id)) }() // most VMs have no such list
 }
 
 // OutdatedBases lists the paths at which a move of the set would replace what an aborted one has left.

@@ -118,10 +118,14 @@ func (h *Host) acceptReadOnly(set Set, from, move string, admit Admit) error {
 	}
 	set.Brought = h.leftBases(set.ID)
 	a, err := h.openArrival(set, from, move, admit)
-	if err == nil {
-		h.broughtAlone.Store(set.ID, a.set.Brought)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := h.saveBrought(a.set); err != nil {
+		a.end(err)
+		return err
+	}
+	return nil
 }
 
 var errEnded = errors.New("the move of the disk has ended")

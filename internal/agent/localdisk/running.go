@@ -301,7 +301,7 @@ func (o *Outgoing) close() {
 // here.
 func (h *Host) Before(id string, action handover.Action, move string) error {
 	if _, arrives := action.(handover.Resume); arrives {
-		h.broughtAlone.Delete(id)
+		h.forgetBrought(id)
 	}
 	known, found := h.Find(id)
 	if !found || known.Label.State == "" || known.Label.State == handover.DiskDamaged && h.config.GateOf(known.VM) != fleet.Staged && action != (handover.Tell{Word: handover.Discarded}) {
