@@ -12,6 +12,9 @@ import (
 // as a bridge that has been deleted under the guest. It makes a destination's lookups, but only
 // those whose failure is sure to stop a boot. It leaves the disks to CheckRestartable.
 func (c *Conn) CheckNextBootHere(domain virt.Domain) error {
+	if active, err := c.DomainIsActive(domain); active == 0 && (err == nil || virt.IsNotFound(err)) {
+		return nil // no guest would be lost to a failed boot
+	}
 	text, _, err := c.nextDefinition(domain)
 	if err != nil {
 		return err
