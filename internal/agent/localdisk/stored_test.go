@@ -53,11 +53,18 @@ func wantSameJSON(t *testing.T, read any, stored []byte) {
 	}
 }
 
-func TestTheLabelsOfTheLastReleaseOpenWhole(t *testing.T) {
+func TestTheLabelsOfEarlierReleasesOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"8d6a4501", "a5fe861a"} {
+		t.Run(commit, func(t *testing.T) { openLabels(t, "testdata/"+commit+".tar.gz") })
+	}
+}
+
+func openLabels(t *testing.T, archive string) {
 	t.Parallel()
 	home, away := newMachines(t)
-	home.unpack("testdata/8d6a4501.tar.gz", "r0h0")
-	away.unpack("testdata/8d6a4501.tar.gz", "r1h0")
+	home.unpack(archive, "r0h0")
+	away.unpack(archive, "r1h0")
 	if len(home.Known()) != 2 || len(away.Known()) != 2 {
 		t.Fatalf("each host must know a guest's disk and a domain's, and they know %v and %v", home.Known(), away.Known())
 	}
