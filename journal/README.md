@@ -82,6 +82,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [libvirt's hook is a stub](hook-stub.md) | It runs the agent's program for Ferry's domains only, and never fails at `reconnect`. |
 | [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
 | [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |
+| [One rule for every boot of a domain](one-rule-for-boots.md) | A domain boots from the images that its QEMU wrote last, whoever starts it, or else needs `--new-disk`. |
 | [Evacuating a dead host](evacuation.md) | The ledger keeps domains' definitions, and a host that has rebooted starts none until the leader confirms it. |
 
 ## Planning a drain

@@ -1,13 +1,13 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// In these tests an operator defines a domain's XML from before its snapshot again.
+// In these tests an operator defines a domain's XML from before its snapshot again. See bugs 869 and 1003.
 
 const snapshotAndForgetIt = `virsh dumpxml db --inactive >/run/old.xml
 	virsh snapshot-create-as db top --disk-only --no-metadata; virsh define /run/old.xml`
@@ -27,10 +27,8 @@ func TestARebootThatIsRepeatedBootsNoOldDefinition(t *testing.T) {
 		t.Fatalf("the first reboot has not stopped at the old definition: %v", first)
 	}
 
-	bug := knownbug.Expect(t, 869, "has booted the base")
-	defer bug.End()
 	if again := l.try("vm", "reboot", "db"); here.runsWithoutTheSnapshot() {
-		bug.Errorf("the second reboot has booted the base: %v", again)
+		t.Errorf("the second reboot has booted the base: %v", again)
 	}
 }
 
@@ -45,9 +43,77 @@ func TestNoEvacuationBootsTheOldDefinitionOfADomainThatCrashed(t *testing.T) {
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart != libvirt.Autostart{} })
 	here.powerOff()
 
-	bug := knownbug.Expect(t, 1003, "has booted the base")
-	defer bug.End()
 	if evacuated := l.try("host", "evacuate", here.name, "--fenced"); there.runsWithoutTheSnapshot() {
-		bug.Errorf("the evacuation has booted the base: %v", evacuated)
+		t.Errorf("the evacuation has booted the base: %v", evacuated)
 	}
+}
+
+// Bug 1202. The XML is from during a backup, whose overlay has since been committed.
+func TestNoBootUsesAnOverlayThatHasBeenCommitted(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	here.sh("virsh snapshot-create-as db top --disk-only --no-metadata; virsh dumpxml db --inactive >/run/old.xml")
+	here.awaitTicks("db")
+	here.sh("virsh blockcommit db vda --active --pivot --wait; virsh define /run/old.xml")
+	l.expect(3, "vm reboot db --force", "was left running", "db.top")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.StaleImage != "" })
+	here.powerOff()
+	l.expect(1, "host evacuate r0h0 --fenced", "db.top", "--new-disk")
+	if state := there.state("db"); state != "" {
+		t.Error("the other host has the domain as", state)
+	}
+}
+
+// No process of Ferry's runs, but for libvirt's hook.
+func TestVirshStartsOnlyTheImagesThatAGuestWroteLast(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	here.kill(here.pids(l.bin, keeperProgram)...)
+	here.sh(`virsh dumpxml db --inactive >/run/old.xml; virsh blockcopy db vda %s/db.new --transient-job --pivot
+		virsh destroy db; virsh start db; virsh destroy db; virsh define /run/old.xml`, l.shared)
+	for range 2 { // a refused start is no run
+		if said, err := here.attempt("virsh start db"); err == nil || !strings.Contains(said, "db.new") || !strings.Contains(said, "--new-disk") {
+			t.Fatal("virsh start said:", said)
+		}
+	}
+
+	here.startAgent()
+	l.eventually("Ferry knows that db has ended", func() bool { return l.vm("db").State != "running" })
+	l.expect(3, "vm start db", "db.new")
+	l.expect(3, "vm start db --at r1h0", "db.new")
+	here.sh("printf '#!/bin/sh\\n[ $1/$2 != db/start ]' | install /dev/stdin /etc/libvirt/hooks/qemu.d/refuse")
+	l.expect(1, "vm start db --new-disk", "libvirt cannot start")
+	here.sh("rm /etc/libvirt/hooks/qemu.d/refuse")
+	l.expect(3, "vm start db", "db.new")
+	l.expect(0, "vm start db --new-disk")
+	l.expect(0, "vm reboot db --force")
+}
+
+// Bug 995. The definition is saved again after its base has been replaced.
+func TestNoEvacuationBootsAnOverlayOnAnotherBase(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	base, top := l.image("base.raw", 'A'), l.shared+"/top.qcow2"
+	here.sh("qemu-img create -q -f qcow2 -F raw -b %s %s", base, top)
+	here.adopt(diskXML(top, "qcow2", "vda", ""))
+	here.sh("mv %s %s; virsh autostart db", l.image("other.raw", 'B'), base)
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart.Always })
+	here.powerOff()
+	l.expect(1, "host evacuate r0h0 --fenced", base+" has been replaced")
+}
+
+// Bug 1219. An image cache touches each base that is in use.
+func TestATouchedBaseIsStillTheSameFile(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	base, top := l.image("base.raw", 'A'), l.shared+"/top.qcow2"
+	here.sh("qemu-img create -q -f qcow2 -F raw -b %s %s", base, top)
+	here.adopt(diskXML(top, "qcow2", "vda", ""))
+	there.daemon("cache", "sh", "-c", "for _ in $(seq 6000); do touch "+base+"; sleep 0.02; done")
+	l.expect(0, "move db --to r1h0")
+	l.expect(0, "move db --to r0h0")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool {
+		return p.Log.Mark != "" && here.succeeds("grep %s %s", p.Log.Mark, p.Log.Path)
+	})
+	here.powerOff()
+	l.expect(0, "host evacuate r0h0 --fenced")
+	there.awaitTicks("db")
 }

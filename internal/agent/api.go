@@ -95,7 +95,7 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 	defer done()
 	err = a.startUnderLabel(ctx, req.Msg.Vm, func() error {
 		if d := req.Msg.Definition; d != nil {
-			return a.vms.BootDomain(ctx, req.Msg.Vm, d.Packed, d.Host)
+			return a.vms.BootDomain(ctx, req.Msg.Vm, d.Packed, d.Host, req.Msg.NewDisk)
 		}
 		return a.vms.Boot(ctx, req.Msg.Vm)
 	})

@@ -412,7 +412,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 866: a disk stays on the slow path after its keeper was stuck](bug-866-tracking-that-never-ends.md) | Fixed. |
 | [Bug 867: a keeper's store of descriptors stays one update behind](bug-867-a-store-one-update-behind.md) | Fixed. |
 | [Bug 868: the copy of a local disk lets a guest exceed its `iotune` limits](bug-868-a-round-lifts-iotune.md) | Open on QEMU 10. |
-| [Bug 869: a reboot boots an old definition's image](bug-869-an-old-definition.md) | Fixed in part. |
+| [Bug 869: a reboot boots an old definition's image](bug-869-an-old-definition.md) | Fixed. |
 | [Bug 870: a discarded copy of a disk gets its real name](bug-870-a-discarded-copy-gets-its-name.md) | Fixed. |
 | [Bug 871: a reboot leaves a sound domain off if one of its files has gone](bug-871-a-reboot-misses-a-disk.md) | Fixed. |
 | [Bug 880: a restore undoes a host's growth](bug-880-a-restore-undoes-growth.md) | Fixed. |
@@ -485,7 +485,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1000: a stalled share holds up the forced stop of a transient domain](bug-1000-a-forced-stop-and-a-stalled-share.md) | Fixed. |
 | [Bug 1001: a restart of libvirtd counts as an edit](bug-1001-a-restart-of-libvirtd-counts-as-an-edit.md) | Fixed. |
 | [Bug 1002: an undefined domain boots from its deleted definition](bug-1002-an-undefined-domains-old-definition.md) | Fixed. |
-| [Bug 1003: an evacuation boots an old definition's image](bug-1003-an-evacuation-boots-an-old-definition.md) | Fixed for snapshots. |
+| [Bug 1003: an evacuation boots an old definition's image](bug-1003-an-evacuation-boots-an-old-definition.md) | Fixed. |
 | [Bug 1004: a touched or absent CD keeps a dead host's domain off](bug-1004-a-touched-cd-stops-an-evacuation.md) | Fixed in part. |
 | [Bug 1005: a stopped transient domain cannot start once an image is replaced](bug-1005-a-transient-domains-replaced-image.md) | Fixed. |
 | [Bug 1006: a new libvirtd ends a domain whose QEMU answers the old one's command](bug-1006-a-late-reply-kills-a-domain.md) | Fixed. |
@@ -525,3 +525,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1212: a drain that has emptied its host ends `partial`](bug-1212-empty-but-partial.md) | Fixed. |
 | [Bug 1213: after a power cut of the control plane, one dead host keeps every rack from being safe](bug-1213-a-dead-host-after-a-power-cut.md) | Fixed. |
 | [Bug 1215: a deleted domain boots again, a crash has no event, and three more](bug-1215-five-wrong-answers.md) | Fixed. |
+| [Bug 1202: a reboot boots an overlay that has been committed](bug-1202-a-committed-overlay.md) | Fixed. |
+| [Bug 1219: a touched base image counts as another file](bug-1219-a-touched-base.md) | Fixed for domains. |

@@ -1,6 +1,6 @@
 # Bug 869: a reboot boots an old definition's image
 
-**Fixed in part.** Independent reviews of disks and domains found it, and then the gap in its first fix.
+**Fixed,** in the end by [one rule for every boot](../one-rule-for-boots.md), which has replaced both fixes below. Independent reviews of disks and domains found it, and then the gap in its first fix.
 
 **How it showed.** After a snapshot, an operator defined the earlier XML again. A reboot then booted the base, without the overlay's writes.
 
@@ -20,8 +20,8 @@ A last image that has been deleted is passed over. `ferry vm start` makes no suc
 
 **Cost.** The hook reads a definition whenever a domain ends. With the hook of 8d6a4501, the check goes by the images of the first check.
 
-**What is left.** An old definition still boots if it names the image from before a block copy that had ended before the reboot began. That looks the same as an edit that swaps a disk on purpose.
+**What those left.** An old definition still booted if it names the image from before a block copy that had ended before the reboot began. That looks the same as an edit that swaps a disk on purpose.
 
 **Tests.** `TestARebootKeepsTheWritesOfABackupsOverlay` covers the first fix. Each of the three cases of `TestNoRebootBootsAnOldDefinitionThatWasMadeDuringItsShutdown` failed without the second.
 
-An independent review of the second fix found that a repeated `ferry vm reboot` boots the base, since the domain is stopped by then. `TestARebootThatIsRepeatedBootsNoOldDefinition` is marked for that.
+An independent review of the second fix found that a repeated `ferry vm reboot` boots the base, since the domain is stopped by then. `TestARebootThatIsRepeatedBootsNoOldDefinition` covers that.

@@ -15,4 +15,4 @@ They let a domain boot although one of its read-only images had changed, and a b
 
 The review also found that one stalled share of CDs stopped the checks of all a host's image logs. The check now passes over such a share (`TestAMediumOnAStalledShareIsNotTouched`).
 
-By reading, any later save, such as the hourly one, still takes whatever base is at the path, as it did before these fixes.
+Any later save, such as the hourly one, still took whatever base was at the path. [The record of images](../one-rule-for-boots.md) goes by QEMU's descriptors, which ends that (`TestNoEvacuationBootsAnOverlayOnAnotherBase`).

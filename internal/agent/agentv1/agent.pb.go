@@ -170,7 +170,9 @@ type StartRequest struct {
 	Term *Term `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Set if the VM is a domain that libvirt is to start. Left out for a domain that libvirt runs
 	// already.
-	Definition    *Definition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	Definition *Definition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	// The domain boots from whatever images its definition names.
+	NewDisk       bool `protobuf:"varint,4,opt,name=new_disk,json=newDisk,proto3" json:"new_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *StartRequest) GetDefinition() *Definition {
 		return x.Definition
 	}
 	return nil
+}
+
+func (x *StartRequest) GetNewDisk() bool {
+	if x != nil {
+		return x.NewDisk
+	}
+	return false
 }
 
 // A Term is one controller's period as the leader. Within an incarnation of the store, a later term
@@ -7020,13 +7029,14 @@ var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
 
 const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/agent/agentv1/agent.proto\x12\x0eferry.agent.v1\x1a\x1bbuf/validate/validate.proto\"\x84\x01\n" +
+	"\"internal/agent/agentv1/agent.proto\x12\x0eferry.agent.v1\x1a\x1bbuf/validate/validate.proto\"\x9f\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
 	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12:\n" +
 	"\n" +
 	"definition\x18\x03 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
-	"definition\"Z\n" +
+	"definition\x12\x19\n" +
+	"\bnew_disk\x18\x04 \x01(\bR\anewDisk\"Z\n" +
 	"\x04Term\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x18\n" +

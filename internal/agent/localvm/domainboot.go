@@ -57,6 +57,8 @@ type definitionState struct {
 	held       bool
 	heldBackAt time.Time
 	idleRounds int // since it had a copy
+
+	isStale bool // by the rule for boots, when it was described
 }
 
 func (l *definitionLog) edit(name string, edit func(*definitionState)) definitionState {
@@ -113,13 +115,13 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 		needsLog := len(p.LocalFiles) == 0 || p.Transient
 		h.definitions.edit(vm.Name, func(d *definitionState) {
 			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
-			d.files = p.Media()
+			d.files, d.isStale = p.Media(), p.StaleImage != ""
 		})
 		if needsLog && log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
 		}
 	} else if errors.Is(err, domain.ErrNoDefinition) {
-		h.definitions.edit(vm.Name, func(d *definitionState) { d.log, d.files = libvirt.ImageLog{}, nil })
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.log, d.files, d.isStale = libvirt.ImageLog{}, nil, false })
 	}
 	return p, about, version, err
 }
@@ -177,8 +179,9 @@ func (h *Host) keepWatchingDefinitions() {
 	}
 	go h.keepCheckingImageLogs()
 	go h.keepNotingEdits()
-	domains := h.config.Domains
+	domains, recording := h.config.Domains, map[libvirt.Marker]context.CancelFunc{}
 	for ok := true; ok; ok = wait.For(h.ctx, leftoverInterval) {
+		h.keepRecordingImages(recording)
 		for _, c := range h.All() {
 			h.noteIfRunning(c)
 		}
@@ -203,13 +206,32 @@ func (h *Host) keepWatchingDefinitions() {
 	}
 }
 
-// keepCheckingImageLogs has a definition saved again if its log no longer proves it. It returns when
+// keepRecordingImages starts or ends a goroutine for each domain that has been adopted or has left. One domain's stalled storage so holds up no other.
+func (h *Host) keepRecordingImages(recording map[libvirt.Marker]context.CancelFunc) {
+	adopted := h.config.Domains.Adoptions().All()
+	for _, m := range adopted {
+		if recording[m] == nil {
+			ctx, cancel := context.WithCancel(h.ctx)
+			recording[m] = cancel
+			go h.config.Domains.Recorder().Keep(ctx, m)
+		}
+	}
+	maps.DeleteFunc(recording, func(m libvirt.Marker, cancel context.CancelFunc) bool {
+		hasLeft := !slices.Contains(adopted, m)
+		if hasLeft {
+			cancel()
+		}
+		return hasLeft
+	})
+}
+
+// keepCheckingImageLogs has a definition saved again if its log no longer proves it, or if its images may have been put right. It returns when
 // the agent stops, and may wait for shared storage.
 func (h *Host) keepCheckingImageLogs() {
 	for wait.For(h.ctx, logCheckInterval) {
 		shares, _ := disk.ListShares() // without the list, this round may wait for one
 		for _, m := range h.config.Domains.Adoptions().All() {
-			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.log.HasChangedImage(d.files, shares) || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
+			if d := h.definitions.get(m.Name); d.isStale || d.log.IsSpoilt() || d.log.HasChangedImage(d.files, shares) || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
 				h.definitions.edit(m.Name, func(d *definitionState) { d.savedAt = time.Time{} })
 			}
 		}

@@ -159,10 +159,13 @@ func (h *Host) CheckKeeperVersions() (err error) {
 func (h *Host) Boot(ctx context.Context, name string) error { return h.boot(ctx, name, nil) }
 
 // BootDomain is Boot for a domain that libvirt has yet to start. See domain.Config.Boot.
-func (h *Host) BootDomain(ctx context.Context, name string, packed []byte, from string) error {
-	started := false
+func (h *Host) BootDomain(ctx context.Context, name string, packed []byte, from string, newDisk bool) error {
+	boot, started := h.config.Domains.Boot, false
+	if newDisk {
+		boot = h.config.Domains.BootOnNewDisk
+	}
 	err := h.boot(ctx, name, func(vm fleet.VM) error {
-		err := h.config.Domains.Boot(h.ctx, vm.Spec, packed, bootFrom(from, vm))
+		err := boot(h.ctx, vm.Spec, packed, bootFrom(from, vm))
 		started = err == nil
 		return err
 	})

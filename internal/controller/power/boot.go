@@ -131,7 +131,7 @@ func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 		p.definition = cmp.Or(p.definition, &agentv1.Definition{}) // its host may have one that it has never shown
 	}
 	if err == nil {
-		p.vm.VM, err = d.start(ctx, p.vm.VM, p.definition)
+		p.vm.VM, err = d.start(ctx, p.vm.VM, p.definition, p.goal.NewDisk)
 	}
 	p.vm.State, p.permitted = ferryv1.Running, false
 	if err == nil {
@@ -158,7 +158,7 @@ func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 }
 
 // start is the only call that has an agent boot a VM. It returns the VM's record, which it may have completed, and the agent's own error.
-func (d *Driver) start(ctx context.Context, vm fleet.VM, definition *agentv1.Definition) (fleet.VM, error) {
+func (d *Driver) start(ctx context.Context, vm fleet.VM, definition *agentv1.Definition, newDisk bool) (fleet.VM, error) {
 	if host, known := d.Fleet.Host(vm.Host); known && !host.HasAgent() {
 		return vm, nil // the reflectors announce it from its record
 	}
@@ -174,7 +174,7 @@ func (d *Driver) start(ctx context.Context, vm fleet.VM, definition *agentv1.Def
 		err = (&routefeed.Arrival{To: vm.Host}).Feed(ctx, d.Fleet, vm.Spec)
 	}
 	if err == nil {
-		_, err = d.Fleet.AgentOf(vm.Host).Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: d.Fleet.Term(), Definition: definition}))
+		_, err = d.Fleet.AgentOf(vm.Host).Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: d.Fleet.Term(), Definition: definition, NewDisk: newDisk}))
 		outcome.NoteAction(ctx, vm.Name, err)
 		d.Fleet.SetBooted(vm.Name, err == nil)
 	}
@@ -292,7 +292,7 @@ func (d *Driver) TakeBack(ctx context.Context, vm inventory.VM, spec fleet.Spec,
 		d.Jobs.ForgetHomes([]string{vm.Name})
 	}
 	p.assigned, p.before.Host = true, host // where the domain is, whatever its agent says
-	if p.vm.VM, err = d.start(ctx, p.vm.VM, nil); images.BootWasRefused(err) {
+	if p.vm.VM, err = d.start(ctx, p.vm.VM, nil, false); images.BootWasRefused(err) {
 		p.refusal = outcome.FromAgent("adopt "+vm.Name, host, err)
 	}
 	return d.afterBoot(ctx, p, outcome.FromAgent("adopt "+vm.Name, host, err))
@@ -308,7 +308,7 @@ func (d *Driver) Reconnect(ctx context.Context, vm fleet.VM) {
 		err = cmp.Or(d.checkNoRivalRuns(vm, false), d.Fleet.Quarantine().Check(vm))
 	}
 	if err == nil {
-		_, err = d.start(ctx, vm, nil)
+		_, err = d.start(ctx, vm, nil, false)
 	}
 	if err != nil {
 		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // This file boots libvirt's domains. The ledger keeps each domain's definition, as its host last
@@ -219,7 +220,7 @@ func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
 	if p.definition, why, err = d.definitionOf(ctx, p, false); err != nil {
 		return err
 	}
-	if err := checkKeepsTPM(p); err != nil {
+	if err := cmp.Or(checkKeepsTPM(p), checkImagesAreLatest(p)); err != nil {
 		return err
 	}
 	if why == "" && p.definition.LocalDisks {
@@ -245,6 +246,15 @@ func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
 	return nil
 }
 
+// checkImagesAreLatest fails if the domain's host has found that its definition lacks some of the guest's writes.
+func checkImagesAreLatest(p *pursuit) error {
+	saved, _ := libvirt.Unpack(p.definition.GetPacked()) // no host boots from one that cannot be read
+	if saved.StaleImage == "" || p.goal.NewDisk {
+		return nil
+	}
+	return outcome.Refusef("%s was not started: %s\n  try: mend that; or, to boot it without those writes, add --new-disk to ferry vm start %[1]s", p.vm.Name, saved.StaleImage)
+}
+
 // checkSavedDefinition fails unless a host would boot a domain from the ledger's copy.
 func (d *Driver) checkSavedDefinition(ctx context.Context, host string, p *pursuit) error {
 	obstacle, err := d.obstacleToBoot(ctx, host, p)
@@ -264,7 +274,7 @@ func (d *Driver) takeDefinition(ctx context.Context, p *pursuit) (spec fleet.Spe
 	if p.definition, why, err = d.definitionOf(ctx, p, true); err != nil {
 		return spec, err
 	}
-	if err := d.checkDisksWereKept(ctx, p); err != nil {
+	if err := cmp.Or(checkImagesAreLatest(p), d.checkDisksWereKept(ctx, p)); err != nil {
 		return spec, err
 	}
 	if p.mayBeOutdated && p.goal.Ends { // a transient domain has lost its definition in this shutdown

@@ -21,6 +21,15 @@ import (
 // Adoptions returns the host's record of its adopted domains.
 func (c Config) Adoptions() libvirt.Adoptions { return libvirt.AdoptionsOf(c.Daemon, c.Markers) }
 
+// Recorder returns the host's record of the images that its domains wrote last.
+func (c Config) Recorder() libvirt.Recorder {
+	return libvirt.Recorder{Daemon: c.Daemon, Markers: c.Markers, Adoptions: c.Adoptions()}
+}
+
+func markerOf(vm fleet.Spec) libvirt.Marker {
+	return libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID}
+}
+
 // NoteAdopted records that Ferry manages a domain, so that libvirt's hook stops the domain from
 // starting after the host's next boot. arriving means that the domain is not yet this host's.
 func (c Config) NoteAdopted(vm fleet.Spec, arriving bool) error {
@@ -64,6 +73,9 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 			return err
 		}
 		if p, about, err = daemon.DescribePortable(domain, c.Addr); err != nil {
+			return err
+		}
+		if p.StaleImage, err = daemon.JudgeImages(c.Recorder(), markerOf(vm), p.Definition); err != nil {
 			return err
 		}
 		var transient string // for Uses, and for the move hook's leave
@@ -171,7 +183,7 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 // CheckRestartable fails if a domain could not boot again from the disks that it has open, or had until its shutdown.
 func (c Config) CheckRestartable(ctx context.Context, vm fleet.VM) error {
 	return c.withDaemon(ctx, vm.Spec, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		return daemon.CheckRestartable(domain, vm.Sequence)
+		return daemon.CheckRestartable(domain, c.Recorder(), markerOf(vm.Spec))
 	})
 }
 
@@ -193,6 +205,18 @@ func (c Config) admitBoot(daemon *libvirt.Conn, reception *libvirt.Reception, vm
 
 // installing keeps two domains that arrive at once from choosing the same device.
 var installing sync.Mutex
+
+// BootOnNewDisk is Boot with whatever images the definition names. If libvirt refuses, the earlier ones stay on record.
+func (c Config) BootOnNewDisk(ctx context.Context, vm fleet.Spec, packed []byte, move fleet.Move) error {
+	restore, err := c.Recorder().Forget(vm.Domain.UUID)
+	if err != nil {
+		return err
+	}
+	if err = c.Boot(ctx, vm, packed, move); err != nil && !errors.Is(err, ErrMayRun) {
+		err = errors.Join(err, restore())
+	}
+	return err
+}
 
 // Boot has libvirt start a domain that the ledger gives to this host. It first defines the domain
 // from packed, unless packed came from this same host and the host still has the definition.
@@ -229,6 +253,11 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	}
 	if c.isHome(vm, p, move) { // the controller has asked AdmitBoot, unless the operator has said --new-disk
 		p, c.Arrivals.Own = p.AtHome(), p.Definition
+	}
+	if move.From != move.To { // that host's record has judged the definition, and any here is older
+		if _, err := c.Recorder().Forget(vm.Domain.UUID); err != nil {
+			return err
+		}
 	}
 	if len(p.Devices) > 0 {
 		installing.Lock()

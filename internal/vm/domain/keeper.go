@@ -93,6 +93,7 @@ func keep(f files) error {
 		return err
 	}
 	k.unasked = k.note.Owed.Abort && k.note.Gate == fleet.Running
+	go k.note.Config.Recorder().Keep(context.Background(), markerOf(k.note.Spec))
 	priority.SetLowLatency()
 	k.update(func() { err = k.listen() })
 	if err != nil {

@@ -42,6 +42,9 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 		if files, err = daemon.LocalFiles(domain); len(files) > 0 && err == nil {
 			s, err = daemon.DescribeShutOff(domain, c.Addr, files)
 		}
+		if len(files) > 0 && err == nil { // the images that the guest wrote last must not stay behind
+			err = c.Recorder().CheckBoot(markerOf(vm), s.Definition)
+		}
 		return err
 	})
 	if len(files) == 0 && virt.IsNotFound(err) {
@@ -250,6 +253,9 @@ func (c Config) define(ctx context.Context, a Arrival) error {
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		text, err := c.admitShutOff(daemon, domain, a, atItsPath)
 		if err := cmp.Or(err, daemon.RefreshPools(text), c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
+			return err
+		}
+		if _, err := c.Recorder().Forget(a.VM.Domain.UUID); err != nil { // of an earlier stay
 			return err
 		}
 		if err := c.restoreFirmware(daemon, a, text); err != nil {

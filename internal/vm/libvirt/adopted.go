@@ -86,7 +86,7 @@ func (a Adoptions) Remove(id string) error {
 	if err := removeImageLog(a.imageLog(id), nil); err != nil {
 		return err
 	}
-	return errors.Join(a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id), a.confirmed.Remove(id+markedSuffix), a.Hold(id))
+	return errors.Join(a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id), a.adopted.Remove(id+imagesSuffix), a.confirmed.Remove(id+markedSuffix), a.Hold(id))
 }
 
 // logSuffix names the file that tells the hook where a domain's ImageLog is. The file is empty if

@@ -21,6 +21,9 @@ const largestHashedHoles = 1 << 30
 // sparseKind begins a digest that leaves out zeros. Any other is the plain SHA-256, which is all that the last release knows.
 const sparseKind = "sparse-"
 
+// sampleKind begins a digest of evenly spread blocks, the first and the last among them.
+const sampleKind = "sample-"
+
 // digest chooses the kind that suits an image.
 func (u User) digest(path, dir string) (string, error) {
 	stat, _ := u.stat(path) // opening it fails too
@@ -38,6 +41,8 @@ func (u User) digestLike(other, path, dir string) (string, error) {
 	}
 	if strings.HasPrefix(other, sparseKind) {
 		kind, read = sparseKind, copyWithoutZeros
+	} else if strings.HasPrefix(other, sampleKind) {
+		kind, read = sampleKind, copySample
 	}
 	image, err := u.open(path)
 	if err != nil {
@@ -70,6 +75,27 @@ func (u User) digestLike(other, path, dir string) (string, error) {
 		_, _ = kept.WriteAt([]byte(version+digest), 0) // likewise
 	}
 	return digest, nil
+}
+
+// copySample writes 4 MiB of an image, or all of a smaller one.
+func copySample(to io.Writer, image *os.File, size int64) error {
+	const blocks, blockSize = 64, 64 << 10 // which every host must agree on
+	for i := range int64(blocks) {
+		offset := max(i*blockSize, (size-blockSize)/(blocks-1)*i)
+		if _, err := io.Copy(to, io.NewSectionReader(image, offset, blockSize)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isMerelyTouched reports whether a shared image, whose time stamp is not the one in f, still has f's sample.
+func (u User) isMerelyTouched(f File, dir string) bool {
+	if f.Sample == "" {
+		return false
+	}
+	sample, err := u.digestLike(f.Sample, f.Path, dir)
+	return err == nil && sample == f.Sample
 }
 
 // copyWithoutZeros writes an image's size, and each block that is not all zeros after its offset. So

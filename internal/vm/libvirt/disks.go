@@ -47,6 +47,9 @@ type File struct {
 	Size     int64  `json:"size,omitzero"`
 	Modified int64  `json:"modified,omitzero"` // in nanoseconds
 	Digest   string `json:"digest,omitzero"`
+
+	// Sample is a digest of some blocks of a shared read-only image. It tells a touch, as by an image cache, from a write.
+	Sample string `json:"sample,omitzero"`
 }
 
 // pathsOf lists the disks of a running domain, their backing files, and the files in which those keep their data.
@@ -104,7 +107,7 @@ func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
 	for i, named := range files {
 		file, err := user.identify(named.Path, named.ReadOnly)
 		if err == nil && file.ReadOnly && file.Inode != 0 {
-			file.Digest, err = c.digestUnlessShared(user, file.Path)
+			err = c.addContents(user, &file)
 		}
 		file.Local = !file.ReadOnly && d.isLocal(file)
 		file.Drive = driveOf(file)
@@ -118,11 +121,15 @@ func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
 	return files, nil
 }
 
-func (c *Conn) digestUnlessShared(user User, path string) (string, error) {
-	if shared, err := user.isShared(path); shared || err != nil {
-		return "", err
+// addContents gives a read-only image its Sample if it is on shared storage, and its Digest if not.
+func (c *Conn) addContents(user User, file *File) error {
+	shared, err := user.isShared(file.Path)
+	if err == nil && shared {
+		file.Sample, _ = user.digestLike(sampleKind, file.Path, c.daemon.digests()) // without one, the time stamp must match
+	} else if err == nil {
+		file.Digest, err = user.digest(file.Path, c.daemon.digests())
 	}
-	return user.digest(path, c.daemon.digests())
+	return err
 }
 
 // digests is where those of images are kept until the host reboots.
@@ -148,23 +155,11 @@ func (c *Conn) pathOf(source *libvirtxml.DomainDiskSource) (string, error) {
 
 // checkOpen fails unless a process has open the image or the device that a path now leads to.
 func (u User) checkOpen(pid int, path string) error {
-	named, err := u.stat(path)
-	kind := named.Mode & unix.S_IFMT
-	if err != nil || kind != unix.S_IFREG && kind != unix.S_IFBLK {
+	named, err := u.sight(path, unix.AT_STATX_SYNC_AS_STAT)
+	if err != nil || named.node == [2]uint64{} {
 		return err
 	}
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
-	isNamed := func(descriptor string) bool {
-		var open unix.Stat_t
-		if unix.Stat(descriptor, &open) != nil || open.Mode&unix.S_IFMT != kind {
-			return false
-		}
-		if kind == unix.S_IFBLK {
-			return open.Rdev == named.Rdev // libvirt gives QEMU a node of its own for a device
-		}
-		return open.Dev == named.Dev && open.Ino == named.Ino
-	}
-	if !slices.ContainsFunc(descriptors, isNamed) {
+	if !named.isAmong(u.openFiles(pid)) {
 		return fmt.Errorf("%s has been replaced since the domain opened it; put the file that the domain has open back at that path", path)
 	}
 	return nil
@@ -213,6 +208,9 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 			if ours.Size, ours.Modified, err = u.lastWrite(ours.Path); err != nil {
 				return disks, err
 			}
+		}
+		if ours.Inode == theirs.Inode && ours.Modified != theirs.Modified && u.isMerelyTouched(theirs, digests) {
+			ours.Modified = theirs.Modified
 		}
 		ours.Owned, ours.Local, ours.Drive = theirs.Owned, theirs.Local, driveOf(ours)
 		if err = checkSame(ours, theirs); err == nil && theirs.Hard {

@@ -27,9 +27,11 @@ var ErrEdited = errors.New("the domain's definition was changed during its move"
 type Edition string
 
 // EditionOf returns the present one.
-func EditionOf(name string) Edition {
+func EditionOf(name string) Edition { return editionOfFile(definitionFile(name)) }
+
+func editionOfFile(path string) Edition {
 	var stat unix.Stat_t
-	if unix.Stat(definitionFile(name), &stat) != nil {
+	if unix.Stat(path, &stat) != nil {
 		return ""
 	}
 	return Edition(fmt.Sprint(stat.Ino, stat.Ctim.Nano()))

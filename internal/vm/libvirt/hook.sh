@@ -13,7 +13,8 @@ ferry=$data/hook
 
 # libvirt kills a running domain if a hook fails at `reconnect`, so every other call ends here.
 case $2/$3 in
-prepare/begin | start/begin | stopped/end) ;;
+prepare/begin | start/begin) ;;
+started/begin | stopped/end | migrate/begin) trap 'exit 0' EXIT ;; # these only keep a record
 start/-)
 	"$ferry" libvirt-hook daemon "$markers" "$PPID"
 	exit 0

@@ -32,9 +32,25 @@ func (m Markers) IsAdmitting(id string) bool {
 func AdoptionsForHook(m Markers, id string) Adoptions {
 	a := AdoptionsOf(DefaultDaemon, m)
 	if _, err := os.Stat(a.Path(id)); errors.Is(err, os.ErrNotExist) {
-		a.adopted = Markers(filepath.Join(filepath.Dir(string(m)), "adopted"))
+		a.adopted = m.adoptedBeside()
 	}
 	return a
+}
+
+func (m Markers) adoptedBeside() Markers {
+	return Markers(filepath.Join(filepath.Dir(string(m)), "adopted"))
+}
+
+// NoteUnseenEnds closes the record of images of each adopted domain that has ended without the
+// hook, as in a power cut. It must come before anybody can edit a definition.
+func (m Markers) NoteUnseenEnds() (err error) {
+	for _, domain := range append(AdoptionsOf(DefaultDaemon, m).All(), m.adoptedBeside().All()...) {
+		r := Recorder{DefaultDaemon, m, AdoptionsForHook(m, domain.UUID)}
+		if _, gone := os.Lstat(r.statusPath(domain.Name)); gone != nil {
+			err = errors.Join(err, r.Note(domain))
+		}
+	}
+	return err
 }
 
 // Path is that of the file which says that a domain is adopted.
@@ -61,18 +77,6 @@ func (a Adoptions) EndImageLog(id string) error {
 	}
 	_ = os.Chtimes(a.adopted.path(id+logSuffix), time.Now(), time.Now()) // the agent then makes another, even if this start fails
 	return nil
-}
-
-// NoteFinalDefinition keeps the definition with which a domain has ended, if a reboot has asked for it.
-func NoteFinalDefinition(name, id string, definition []byte) error {
-	path := DefaultDaemon.lastDisksPath(Handle(name, id)) + finalSuffix
-	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	if err := os.WriteFile(path+".ended", definition, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".ended", path)
 }
 
 // StatusFiles lists the files in which the daemon keeps the state of its running domains.

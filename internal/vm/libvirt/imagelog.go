@@ -130,7 +130,7 @@ func (h thisHost) checkImagesAreLatest(p Portable, d *Definition, fromEarlierHos
 	for _, f := range p.Files {
 		// A block commit between two backing files needs no pivot. CheckFiles judges other changes.
 		stat, err := h.user.stat(f.Path)
-		if err == nil && f.ReadOnly && stat.Ino == f.Inode && f.Digest == "" && stat.Mtim.Nano() != f.Modified {
+		if err == nil && f.ReadOnly && stat.Ino == f.Inode && f.Digest == "" && stat.Mtim.Nano() != f.Modified && !h.user.isMerelyTouched(f, h.conn.daemon.digests()) {
 			return fmt.Errorf("%s has been written since the domain's definition was saved, as by a block commit; define and adopt the domain by hand", f.Path)
 		}
 	}
@@ -141,7 +141,7 @@ func (h thisHost) checkImagesAreLatest(p Portable, d *Definition, fromEarlierHos
 	switch mark, err := h.user.lastMark(p.Log.Path); {
 	case fromEarlierHost:
 		doubt = "that definition is from before it came to its last host"
-	case p.StaleImage != "":
+	case p.StaleImage != "": // for a controller of the last release
 		doubt = p.StaleImage
 	case p.Log.Mark == "":
 		doubt = "its QEMU kept no log of the images that it opened: " + cmp.Or(p.Log.Failure, "none was asked for")
@@ -208,7 +208,6 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 	if errAfter != nil {
 		return log, errAfter
 	}
-	isPivoting := func(disk libvirtxml.DomainDisk) bool { return disk.Mirror != nil && disk.Mirror.Ready == "pivot" }
 	if errors.Is(err, errChanging) || hasCode(err, virt.ErrOperationTimeout) ||
 		after.run() != before.run() || slices.ContainsFunc(after.xml.Devices.Disks, isPivoting) {
 		return log, errChanging

@@ -160,7 +160,7 @@ func (c *Conn) identifyClosed(user User, named File) (File, error) {
 	switch {
 	case err != nil || file.Inode == 0 || file.Locked:
 	case file.ReadOnly:
-		file.Digest, err = c.digestUnlessShared(user, file.Path)
+		err = c.addContents(user, &file)
 	default:
 		file.Size, file.Modified, err = user.lastWrite(file.Path)
 	}

@@ -42,7 +42,7 @@ type Portable struct {
 	SharedTPM  bool         `json:"shared_tpm,omitzero"` // its state is on shared storage
 	Log        ImageLog     `json:"log,omitzero"`
 
-	// StaleImage says which of the definition's images lacks the running guest's writes, if one does.
+	// StaleImage is the refusal of Recorder.CheckBoot on the domain's host, if any. No host then boots it without --new-disk.
 	StaleImage string `json:"stale_image,omitzero"`
 }
 
@@ -126,15 +126,6 @@ func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portabl
 	if err := cmp.Or(err, errActive); err != nil {
 		return p, about, err
 	}
-	if active != 0 && !p.Transient {
-		running, err := c.Definition(domain)
-		if err != nil {
-			return p, about, err
-		}
-		if stale := c.checkKeepsLatestImages(running, running, c.topImages(about.Definition)); stale != nil {
-			p.StaleImage = stale.Error()
-		}
-	}
 	var errDevices, errFirmware error
 	p.Firmware, errFirmware = c.firmwareState(about.Definition)
 	p.Devices, errDevices = hostDevices.of(about.Definition)
@@ -166,8 +157,11 @@ func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
 			continue
 		}
 		shared, errShared := user.isShared(image.Path)
-		if isLocal := errFile == nil && file.Inode != 0 && !shared; isLocal && file.ReadOnly {
-			file.Digest, errFile = user.digest(file.Path, c.daemon.digests())
+		isFile := errFile == nil && file.Inode != 0
+		if isFile && file.ReadOnly {
+			errFile = c.addContents(user, &file)
+		}
+		if isLocal := isFile && !shared; isLocal && file.ReadOnly {
 			readOnly = append(readOnly, file.Path)
 		} else if isLocal {
 			p.LocalFiles = append(p.LocalFiles, file.Path)

@@ -40,3 +40,10 @@ const (
 
 // editWait is how long a destination waits for an operator's definition to be written. It is a guess.
 const editWait = 5 * time.Second
+
+// recordInterval is how often a running domain's record of images is compared with libvirt's files. A boot
+// needs --new-disk if the host loses power within that time of a change. It is a guess, and a look takes two stats.
+const recordInterval = 100 * time.Millisecond
+
+// exitTime is how long a QEMU may take from closing its images to its exit. It is a guess.
+const exitTime = 500 * time.Millisecond

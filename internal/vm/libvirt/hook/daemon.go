@@ -38,6 +38,7 @@ func DaemonStarts(markers libvirt.Markers, pid string) error {
 	if !runsDomains(pid) {
 		return errors.Join(errs...)
 	}
+	errs = append(errs, markers.NoteUnseenEnds())
 	var all []status
 	for _, file := range libvirt.DefaultDaemon.StatusFiles() {
 		s, err := readStatus(file)

@@ -1,4 +1,4 @@
-// Package hook is what libvirt runs before it starts a domain, after a domain has ended, and when
+// Package hook is what libvirt runs before and after it starts a domain, after a domain has ended, and when
 // its own daemon starts. It does what must come before libvirt's next step, whether or not any
 // other process of Ferry's is alive.
 //
@@ -42,8 +42,19 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 		return d.prepare()
 	case "start":
 		return d.leaveBridges()
+	case "started":
+		return d.recorder().Note(d.marker())
 	case "stopped":
-		return libvirt.NoteFinalDefinition(d.Name, d.UUID, d.Definition)
+		return d.recorder().NoteEnd(d.marker(), string(d.Definition))
+	case "migrate": // the guest brings its own images
+		_, err := d.recorder().Forget(d.UUID)
+		return err
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)
+}
+
+func (d Domain) marker() libvirt.Marker { return libvirt.Marker{Name: d.Name, UUID: d.UUID} }
+
+func (d Domain) recorder() libvirt.Recorder {
+	return libvirt.Recorder{Daemon: libvirt.DefaultDaemon, Markers: d.Markers, Adoptions: d.Adoptions}
 }

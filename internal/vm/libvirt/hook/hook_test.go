@@ -57,7 +57,7 @@ func TestTheHookIsNotMisledByADomainsMetadata(t *testing.T) {
 func TestABrokenProgramOnlyKeepsFerrysDomainsFromStarting(t *testing.T) {
 	ferrys, others := markedDomain(t), libvirt.MarkersIn(t.TempDir())
 	for _, program := range []string{"", "exit 2", "kill -SEGV $$"} {
-		for call, mayFail := range map[string]bool{"db prepare begin -": true, "db start begin -": true, "db reconnect begin -": false, "db migrate begin -": false, "- start - start": false} {
+		for call, mayFail := range map[string]bool{"db prepare begin -": true, "db start begin -": true, "db reconnect begin -": false, "db migrate begin -": false, "db started begin -": false, "db stopped end -": false, "- start - start": false} {
 			if said, err := callStub(t, ferrys, program, call); (err != nil) != mayFail {
 				t.Errorf("with the program %q, the call %q for Ferry's domain ends with %v: %s", program, call, err, said)
 			}

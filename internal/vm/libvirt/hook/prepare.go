@@ -27,7 +27,13 @@ func (d Domain) checkBoot() error {
 	if err := d.refuseIfMoving(); err != nil {
 		return err
 	}
-	return d.refuseUnlessConfirmed()
+	if err := d.refuseUnlessConfirmed(); err != nil {
+		return err
+	}
+	if err := d.recorder().CheckBoot(d.marker(), string(d.Definition)); err != nil {
+		return fmt.Errorf("%s was not started: %w. %s", d.Name, err, d.recorder().Overrule(d.marker()))
+	}
+	return nil
 }
 
 // refuseIfMoving refuses a domain that was in a move when this host last knew of it.

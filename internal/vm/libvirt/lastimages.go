@@ -1,0 +1,290 @@
+package libvirt
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/uptime"
+)
+
+// This file records the images that each adopted domain's QEMU wrote last. bootrule.go holds every
+// boot to that record. See journal/one-rule-for-boots.md.
+//
+// libvirt's hook brings the record up to date as a run begins and ends, so it needs no other
+// process of Ferry's. The agent and the keeper do so during the run, for the sake of a power cut.
+
+// lastImages is the record of one run of a domain.
+type lastImages struct {
+	Run     string     `json:"run,omitzero"`
+	User    User       `json:"user"`
+	Disks   []lastDisk `json:"disks"`
+	Edition Edition    `json:"edition,omitzero"` // of the definition, before Disks were read
+	Ended   bool       `json:"ended,omitzero"`
+	Doubt   doubt      `json:"doubt,omitzero"`
+}
+
+// A doubt says why the guest may have gone on to images that the record lacks.
+type doubt string
+
+const (
+	endedInPivot doubt = "pivot"
+	endedUnseen  doubt = "unseen"
+)
+
+// A lastDisk is one that the guest could write.
+type lastDisk struct {
+	Target string      `json:"target"`
+	Images []lastImage `json:"images"` // from the top down
+}
+
+type lastImage struct {
+	layer
+	File fileID `json:"file,omitzero"`
+
+	// Replaced means that the path led to a file which QEMU did not have open, when Ferry first looked.
+	Replaced bool `json:"replaced,omitzero"`
+
+	// Size and Modified are from the end of the run. They are zero unless the file was seen at its path then.
+	Size     int64 `json:"size,omitzero"`
+	Modified int64 `json:"modified,omitzero"`
+
+	// Data is the file in which a qcow2 image keeps its data, if it has one.
+	Data *lastImage `json:"data,omitzero"`
+}
+
+const imagesSuffix = ".images"
+
+// A Recorder keeps the records of one host. It never calls the daemon.
+type Recorder struct {
+	Daemon    Daemon
+	Markers   Markers
+	Adoptions Adoptions
+}
+
+func (r Recorder) path(id string) string { return r.Adoptions.adopted.path(id + imagesSuffix) }
+
+// load returns nil unless the domain is adopted and has a record.
+func (r Recorder) load(id string) (last *lastImages, text []byte, err error) {
+	if _, adopted := r.Adoptions.adopted.Read(id); !adopted {
+		return nil, nil, nil
+	}
+	if text, err = os.ReadFile(r.path(id)); errors.Is(err, os.ErrNotExist) {
+		return nil, nil, nil
+	}
+	if err := cmp.Or(err, json.Unmarshal(text, &last)); err != nil {
+		return nil, text, fmt.Errorf("read %s: %w", r.path(id), err)
+	}
+	return last, text, nil
+}
+
+// update replaces an adopted domain's record with what next makes of it, unless that is nil. It
+// holds no lock meanwhile, since next may wait for storage, and calls it again if the record has changed.
+func (r Recorder) update(id string, next func(old *lastImages) (*lastImages, error)) error {
+	for {
+		if _, adopted := r.Adoptions.adopted.Read(id); !adopted {
+			return nil
+		}
+		old, before, errOld := r.load(id) // a run replaces a record that cannot be read
+		record, err := next(old)
+		if record == nil || err != nil {
+			return cmp.Or(err, errOld)
+		}
+		after, _ := json.Marshal(record) // of plain fields, so it cannot fail
+		if bytes.Equal(before, after) {
+			return nil
+		}
+		if swapped, err := r.swap(id, before, after); swapped || err != nil {
+			return err
+		}
+	}
+}
+
+// swap writes a record, or removes it if after is nil. It does nothing unless the record is as before.
+func (r Recorder) swap(id string, before, after []byte) (swapped bool, err error) {
+	dir, err := os.Open(string(r.Adoptions.adopted))
+	if err != nil {
+		return false, err
+	}
+	defer dir.Close()
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return false, os.NewSyscallError("flock", err)
+	}
+	switch now, err := os.ReadFile(r.path(id)); {
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return false, err
+	case !bytes.Equal(now, before):
+		return false, nil
+	case after == nil:
+		return true, durable.Remove(r.path(id))
+	}
+	return true, durable.WriteFile(r.path(id), after)
+}
+
+// A run is what the daemon's status file says of a QEMU.
+type run struct {
+	Pid    int               `xml:"pid,attr"`
+	State  string            `xml:"state,attr"`
+	Domain libvirtxml.Domain `xml:"domain"`
+}
+
+func (n run) name() string { return fmt.Sprint(uptime.Boot(), " ", n.Pid, " ", *n.Domain.ID) }
+
+func (r Recorder) statusPath(name string) string {
+	return filepath.Join(r.Daemon.pidFiles(), name+".xml")
+}
+
+// readRun returns nil unless the daemon has launched a QEMU for the domain, and has yet to clean up after it.
+func (r Recorder) readRun(domain Marker) (*run, error) {
+	var n run
+	text, err := os.ReadFile(r.statusPath(domain.Name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	if err := cmp.Or(err, xml.Unmarshal(text, &n)); err != nil {
+		return nil, fmt.Errorf("read libvirt's status of %s: %w", domain.Name, err)
+	}
+	if n.Pid <= 0 || n.Domain.ID == nil || n.Domain.Devices == nil || !strings.EqualFold(n.Domain.UUID, domain.UUID) {
+		return nil, nil
+	}
+	return &n, nil
+}
+
+// Note brings a domain's record up to date. It asks storage only about an image that is new.
+func (r Recorder) Note(domain Marker) error { return r.note(domain, nil) }
+
+// NoteEnd is Note for the hook, when QEMU has ended or has failed to start. final is the hook's input.
+func (r Recorder) NoteEnd(domain Marker, final string) error {
+	definition, err := Parse(final)
+	if err != nil {
+		return err
+	}
+	return r.note(domain, definition)
+}
+
+func (r Recorder) note(domain Marker, final *Definition) error {
+	return r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
+		edition := EditionOf(domain.Name)
+		n, err := r.readRun(domain)
+		switch {
+		case err != nil:
+			return nil, err
+		case n == nil:
+			return r.endUnseen(domain, old, edition), nil
+		case old == nil || old.Run != n.name():
+			old = &lastImages{}
+		case old.Ended:
+			return nil, nil
+		}
+		now := &lastImages{Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition, Ended: final != nil}
+		drives := n.Domain.Devices.Disks
+		if now.Ended && slices.ContainsFunc(drives, isPivoting) {
+			now.Doubt = endedInPivot
+		}
+		if now.Ended && !slices.Equal(r.tops(drives), r.tops(final.xml.Devices.Disks)) {
+			drives = final.xml.Devices.Disks // the daemon has failed to save its status
+		}
+		identifier := newIdentifier(now.User, old)
+		if !now.Ended {
+			identifier.run = n
+		}
+		now.Disks = identifier.disks(drives, func(drive libvirtxml.DomainDisk) []layer {
+			layers, _ := r.Daemon.namedLayers(drive)
+			return layers
+		})
+		return now, nil
+	})
+}
+
+// endUnseen closes the record of a run whose end no hook has seen, as after a power cut. Each switch
+// of images rewrites the definition, so the record is right if that is as it was.
+func (r Recorder) endUnseen(domain Marker, last *lastImages, now Edition) *lastImages {
+	if last == nil || last.Ended {
+		return nil
+	}
+	_, moving := r.Markers.Read(domain.UUID) // a move writes the definition too, and lets no switch begin
+	if last.Ended = true; last.Edition != now && !moving {
+		last.Doubt = endedUnseen
+	}
+	return last
+}
+
+func isPivoting(drive libvirtxml.DomainDisk) bool {
+	return drive.Mirror != nil && drive.Mirror.Ready == "pivot"
+}
+
+// keepsWrites is false of a medium, and of a disk whose writes are meant to be dropped.
+func keepsWrites(drive libvirtxml.DomainDisk) bool {
+	return drive.Target != nil && drive.ReadOnly == nil && drive.Transient == nil && drive.Device != "floppy"
+}
+
+func (r Recorder) tops(drives []libvirtxml.DomainDisk) (names []string) {
+	for _, drive := range drives {
+		if keepsWrites(drive) {
+			names = append(names, r.Daemon.layerOf(drive.Source, "").Name)
+		}
+	}
+	return names
+}
+
+// userOf is root for a process that has ended.
+func userOf(pid int) User {
+	var stat unix.Stat_t
+	_ = unix.Stat(fmt.Sprint("/proc/", pid), &stat)
+	return User{int(stat.Uid), int(stat.Gid)}
+}
+
+// Keep calls Note whenever libvirt has written one of the domain's files, until the context ends.
+func (r Recorder) Keep(ctx context.Context, domain Marker) {
+	var noted [2]Edition
+	for ticks := time.Tick(recordInterval); ctx.Err() == nil; <-ticks {
+		now := [2]Edition{EditionOf(domain.Name), editionOfFile(r.statusPath(domain.Name))}
+		if now != noted && r.Note(domain) == nil { // or else the next round tries again
+			noted = now
+		}
+	}
+}
+
+// Assume gives a shut-off domain that has no record one of its definition's images.
+func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
+	return r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
+		if old != nil {
+			return nil, nil
+		}
+		disks := newIdentifier(user, &lastImages{}).disks(d.xml.Devices.Disks, func(drive libvirtxml.DomainDisk) []layer {
+			return r.layersAtBoot(user, drive)
+		})
+		return &lastImages{User: user, Disks: disks, Ended: true}, nil
+	})
+}
+
+// Forget drops a domain's record, because the domain has run elsewhere since, or is to have a new
+// disk. restore puts the record back, in place of any later one.
+func (r Recorder) Forget(id string) (restore func() error, err error) {
+	replace := func(with []byte) ([]byte, error) {
+		for {
+			text, _ := os.ReadFile(r.path(id)) // swap reads it again
+			if bytes.Equal(text, with) {
+				return text, nil
+			}
+			if swapped, err := r.swap(id, text, with); swapped || err != nil {
+				return text, err
+			}
+		}
+	}
+	dropped, err := replace(nil)
+	return func() error { _, err := replace(dropped); return err }, err
+}

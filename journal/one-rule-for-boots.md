@@ -1,0 +1,45 @@
+# One rule for every boot of a domain
+
+Each host records the images that its adopted domains' QEMUs wrote last. Every boot must use those, or an empty overlay on them, or else it needs `--new-disk`.
+
+## The problem
+
+A reboot, an evacuation and a start each guessed in their own way whether a definition was out of date, and `virsh start` did not ask.
+Each guess tried to tell an old XML from a deliberate swap, and each left a narrower bug: [869](bugs/bug-869-an-old-definition.md), [1003](bugs/bug-1003-an-evacuation-boots-an-old-definition.md),
+[995](bugs/bug-995-a-base-taken-for-a-cd.md) and [1202](bugs/bug-1202-a-committed-overlay.md). An independent review played random histories on plain libvirt, and 27 of 99 boots lost writes.
+
+## The design
+
+- **The record** (`vm/libvirt/lastimages.go`) lists each writable disk's chain, from libvirt's status file. Each file has the inode and birth time, or the device's name, that QEMU's descriptors show.
+  The hook writes it when a run has begun and when it has ended. The agent and the keeper look every 100 ms in between.
+- **The rule** (`vm/libvirt/bootrule.go`) is one function. The hook calls it at `prepare`, the agent before a reboot's shutdown, before a copy of a stopped domain's disks, and at each save of a definition.
+- **The ledger gets the verdict** with the definition, in `StaleImage`. The controller refuses every boot on it. The saved files' identities then hold another host to the very files that were judged.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| Where the record is | The ledger; **the host, with the verdict in the ledger** | `virsh start` must work while Ferry is down, so the host needs the record anyway. Only that host can compare its local bases by inode. Agents of 0.2.0 already obey `StaleImage`. |
+| Where the chain comes from | QEMU's monitor; the hook's input; **the status file** | The hook cannot call libvirt, and at `stopped` its input lacks detected bases and block jobs. A refused start also calls the hook at `stopped`, with the refused XML, but leaves no QEMU in the status. The input wins if the two differ, as with a full `/run`. |
+| A run whose end nobody saw | Always refuse; always believe the record; **believe it unless the definition has been written since** | The first refuses after every power cut. The second loses a snapshot that an old XML has hidden. libvirt rewrites the definition at each switch. |
+| Another file at the top image's path | Always refuse; **refuse unless it was written after the run had ended** | Compaction is ordinary work ([bug 1005](bugs/bug-1005-a-transient-domains-replaced-image.md)), and nothing can tell it from a restore in place. A file that was there before the end, or is older than the guest's last write, is refused. |
+| Emptiness | `qemu-img map`; **reading the qcow2 tables** | It takes 30 lines, and root runs no other program on a tenant's image. |
+| A shared base whose time stamp differs ([bug 1219](bugs/bug-1219-a-touched-base.md)) | QEMU's lock; a whole digest; **the inode, the size and a 4 MiB sample** | NFS hides read locks. A whole digest has every host read every base after each touch. |
+
+`qemu-img commit` empties an overlay, so the rule also skips empty overlays in the record. If the overlay has been deleted, its base passes only if it has been written since the run's end.
+
+## What it costs
+
+A stopped domain's disk that is swapped for another needs `--new-disk` once. So does a revert to an external snapshot, which is a boot without the later writes.
+
+## What is left
+
+- A file that is overwritten in place, or renamed between the hook's check and QEMU's open, passes.
+- A transient domain has no definition to betray a switch. If its host loses power within 100 ms of one, or while neither agent nor keeper runs, `virsh create` accepts the image from before. Ferry's own boots are refused.
+
+## The histories
+
+`TestNoBootInADomainsHistoryLosesAWrite` plays snapshots, block copies, commits, pivots, old definitions, resizes, changes of CD, attachments, `virsh undefine`, outages of the agent and the keeper, and moves.
+It boots by `virsh start`, `virsh create`, `ferry vm reboot` and `ferry vm start`, on either host, after a power cut, and from a dead host. QEMU writes to both disks after each step, and each boot must show the last 32 writes.
+
+```sh
+sudo go test ./test -run TestNoBootInADomainsHistory -v -timeout 3h -history-boots 1000
+```
