@@ -2,10 +2,13 @@ package autoconf
 
 import (
 	"bytes"
+	"math"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/insomniacslk/dhcp/dhcpv4"
+	"github.com/insomniacslk/dhcp/iana"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -49,6 +52,25 @@ func answerDHCP(nic fleet.NIC, message []byte) []byte {
 	}
 	return udpFrame(nic.MAC, netip.AddrPortFrom(network.DHCPServer(), dhcpv4.ServerPort), netip.AddrPortFrom(to, dhcpv4.ClientPort), reply.ToBytes())
 }
+
+// Acknowledgement returns a frame that grants a guest an IPv4 address, and answers no request. It is
+// for a filter that learns from such frames. The server may be unknown.
+func Acknowledgement(guest fleet.MAC, ip, server netip.Addr, lasts time.Duration) []byte {
+	if !server.Is4() {
+		server = netip.IPv4Unspecified()
+	}
+	if lasts > longestLease {
+		lasts = math.MaxUint32 * time.Second // which stands for no end
+	}
+	reply := dhcpv4.DHCPv4{
+		OpCode: dhcpv4.OpcodeBootReply, HWType: iana.HWTypeEthernet, ClientHWAddr: guest[:], YourIPAddr: ip.AsSlice(), ServerIPAddr: server.AsSlice(),
+		Options: dhcpv4.OptionsFromList(dhcpv4.OptMessageType(dhcpv4.MessageTypeAck), dhcpv4.OptIPAddressLeaseTime(lasts)),
+	}
+	return udpFrame(guest, netip.AddrPortFrom(server, dhcpv4.ServerPort), netip.AddrPortFrom(everyone, dhcpv4.ClientPort), reply.ToBytes())
+}
+
+// longestLease is far below one whose end would not fit in 32 bits.
+const longestLease = 20 * 365 * 24 * time.Hour
 
 func lease(reply *dhcpv4.DHCPv4, ip net.IP) {
 	reply.YourIPAddr = ip

@@ -36,6 +36,13 @@ func (c *Copy) Arrive(move fleet.Move, offer libvirt.Offer) (receiving *Receivin
 		return nil, err
 	}
 	offered := movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent}
+	if len(offer.Origin.Ports) > 0 { // a TAP exists only after prepare, so the hook's word must do
+		_, provided, err := c.config.Hook.Check(c.ctx, hookMove(c.spec, move), offered)
+		if err != nil {
+			return nil, err
+		}
+		offer.Origin = offer.Origin.WithoutPorts(provided)
+	}
 	err = c.config.Hook.Prepare(c.ctx, hookMove(c.spec, move), offered, func(edited movehook.Definitions) (err error) {
 		receiving, err = c.receivePinned(offer.Edited(edited.Live, edited.Persistent))
 		return err

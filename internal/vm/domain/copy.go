@@ -55,8 +55,10 @@ type Copy struct {
 
 	stoppedAt atomic.Pointer[time.Time] // as in the last answer to a release or a resume
 
-	staged *ram.Staged           // nil unless this agent has staged the copy
-	opaque atomic.Pointer[error] // see NoteUnknownStream
+	staged          *ram.Staged           // nil unless this agent has staged the copy
+	opaque          atomic.Pointer[error] // see NoteUnknownStream
+	freeze          freezeWait
+	mayArriveFrozen atomic.Bool // from the start of its QEMU until its guest runs here
 
 	mu    sync.Mutex
 	first reply  // to this agent
@@ -446,6 +448,9 @@ func (c *Copy) Resume(label []byte) error {
 	err := c.do(request{Op: opResume, Label: label})
 	if errors.Is(err, keeper.ErrGone) && c.CauseOfDeath() == endedWhileStaged {
 		return ErrNeverRan
+	}
+	if err == nil && c.mayArriveFrozen.Swap(false) {
+		go c.thawOnArrival()
 	}
 	return err
 }

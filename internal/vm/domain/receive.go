@@ -73,6 +73,14 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := job.CheckNeighbours(n.Config.Arrivals, offer); err != nil {
 		return err
 	}
+	if err := job.PlugPorts(n.handle(), offer.Origin.Ports); err != nil {
+		return err
+	}
+	filling, filled := context.WithCancel(ctx)
+	defer filled()
+	if err := teachFilters(filling, job, n.handle(), offer.Origin.Learners); err != nil {
+		return err
+	}
 	firmware, err := job.LocalFirmwareFiles(n.handle())
 	if err != nil {
 		return err

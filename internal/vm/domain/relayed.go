@@ -45,7 +45,10 @@ func (s *Sending) AwaitFitToPause() error {
 		} else if state != libvirt.GuestRuns {
 			unfit = fmt.Errorf("QEMU says that the guest of %s is %s", s.copy.spec.Name, state)
 		}
-		if unfit == nil || !wait.For(ctx, redialInterval) { // a keeper that hears of a stop ends the attempt, and says why
+		if unfit == nil {
+			return s.copy.checkNotFrozen(s.copying, false)
+		}
+		if !wait.For(ctx, redialInterval) { // a keeper that hears of a stop ends the attempt, and says why
 			return unfit
 		}
 	}

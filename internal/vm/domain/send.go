@@ -443,7 +443,7 @@ func (k *domainKeeper) notePause(s *sending) {
 		})
 	})
 	k.tell(s, News{PausedAt: now})
-	if err := s.offered.CheckVariables(); err != nil {
+	if err := cmp.Or(s.offered.CheckVariables(), k.note.Config.Daemon.CheckNoNewLease(k.note.Spec.Domain.UUID, s.offered)); err != nil {
 		k.abortSending(err)
 	}
 	for _, device := range k.note.TAPs {

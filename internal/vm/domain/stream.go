@@ -33,6 +33,9 @@ type Sending struct {
 // closed, unless the copy has been released. The guest then runs on here. The keeper notes the layout
 // for OpenSentMemory.
 func (c *Copy) Send(ctx context.Context, limits Limits, layout Layout) (s *Sending, offer libvirt.Offer, err error) {
+	if err := c.checkNotFrozen(ctx, true); err != nil {
+		return nil, offer, err
+	}
 	conn, err := c.dial()
 	if err != nil {
 		return nil, offer, err
@@ -183,6 +186,7 @@ func (c *Copy) Receive(offer libvirt.Offer) (*Receiving, error) {
 		return nil, err
 	}
 	receiving.Pid = r.Pid
+	c.mayArriveFrozen.Store(offer.HasGuestAgent())
 	c.mu.Lock()
 	c.first.TAPs = r.TAPs
 	c.mu.Unlock()

@@ -101,3 +101,29 @@ const (
 
 // editInterval is how often a keeper looks for edits of its domain. It is a guess, far above the time that an agent takes to note one.
 const editInterval = time.Second
+
+const (
+	// A filter is sent its leases every teachInterval, which is below the rate at which libvirt ignores
+	// them, until it has learned them or teachTimeout has passed.
+	teachInterval = 200 * time.Millisecond
+	teachTimeout  = 10 * time.Second
+
+	// leaseSlack is added to a lease that follows its guest, and covers the time since it was last sent.
+	leaseSlack = time.Minute
+)
+
+const (
+	// freezePatience is how long a frozen guest holds its move up. A backup takes seconds, and Windows
+	// thaws by itself after ten. The guest gets that time again after freezeForgotten without an attempt.
+	freezePatience  = 2 * time.Minute
+	freezeForgotten = 10 * time.Minute
+
+	// guestAgentTimeout leaves libvirt the time for two exchanges with a guest's agent.
+	guestAgentTimeout = 12 * time.Second
+
+	// silentAgentRest is for how long an agent that gave no answer is not asked, since each question delays the pause.
+	silentAgentRest = time.Minute
+
+	// thawTimeout is how long a destination tries to ask the agent of a guest that has arrived.
+	thawTimeout = time.Minute
+)

@@ -94,6 +94,9 @@ type Interface struct {
 	Device string // the TAP on the host, while the domain runs
 	Queues int
 
+	// IsUnplugged means that libvirt makes the TAP, and connects it to nothing.
+	IsUnplugged bool
+
 	// Obstacle says why the interface cannot join a tenant's network, if it cannot.
 	Obstacle string
 }
@@ -110,6 +113,8 @@ func (d *Definition) Interfaces() (interfaces []Interface) {
 		}
 		switch source := described.Source; {
 		case source == nil:
+		case source.Ethernet != nil:
+			card.IsUnplugged = described.Script == nil && len(source.Ethernet.IP)+len(source.Ethernet.Route) == 0
 		case source.Bridge != nil:
 			card.Bridge, card.Master = source.Bridge.Bridge, source.Bridge.Bridge
 		case source.Network != nil:

@@ -73,6 +73,7 @@ func (o Offer) Edited(running, persistent string) Offer {
 func (n Needs) Edited(running, persistent string, provided []string) Needs {
 	offer := n.offer().Edited(running, persistent)
 	offer.Origin.forget(provided)
+	offer.Origin = offer.Origin.WithoutPorts(provided)
 	isProvided := func(name string) bool { return slices.Contains(provided, name) }
 	fileIsProvided := func(f File) bool { return isProvided(f.Path) }
 	n.Running, n.Persistent, n.Origin = []byte(running), []byte(persistent), offer.Origin

@@ -68,6 +68,7 @@ func (o Offer) DescribesSame(other Offer) bool {
 	}
 	return withoutGuestsState(o.Live) == withoutGuestsState(other.Live) && o.Persistent == other.Persistent &&
 		slices.Equal(o.Capacities, other.Capacities) && slices.EqualFunc(o.AllFiles(), other.AllFiles(), sameFile) &&
+		slices.EqualFunc(o.Origin.Ports, other.Origin.Ports, Port.isSame) && slices.EqualFunc(o.Origin.Learners, other.Origin.Learners, Learner.knowsAllOf) &&
 		bytes.Equal(o.Variables, other.Variables) && o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce && o.OwesReboot == other.OwesReboot
 }
 

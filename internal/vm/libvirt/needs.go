@@ -63,6 +63,10 @@ type Origin struct {
 	// CPUs are those that vCPUs have to themselves. A destination sets KeepPins if its move hook has chosen others.
 	CPUs     []pinning.CPU `json:"cpus,omitzero"`
 	KeepPins bool          `json:"keep_pins,omitzero"`
+
+	// Ports and Learners are what the host has plugged and learned for the interfaces of a running domain.
+	Ports    []Port    `json:"ports,omitzero"`
+	Learners []Learner `json:"learners,omitzero"`
 }
 
 // originOf takes the address of this host's agent.
@@ -76,7 +80,17 @@ func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persisten
 	if dedicated := claimsOf(running, persistent).dedicated; len(dedicated) > 0 {
 		o.CPUs = shapeOf(dedicated, onlineCPUs())
 	}
-	o.AutostartOnce, err = once.get(c, domain)
+	if o.AutostartOnce, err = once.get(c, domain); err != nil || running == "" {
+		return o, err
+	}
+	live, err := c.Definition(domain) // which names each TAP
+	if err != nil {
+		return o, err
+	}
+	if o.Ports, err = portsOf(live); err != nil {
+		return o, err
+	}
+	o.Learners, err = c.LearnersOf(live)
 	return o, err
 }
 

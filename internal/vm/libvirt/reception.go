@@ -115,6 +115,7 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 		c.checkOwnsVariables(offer.Running, offer.Persistent),
 		filesErr,
 		surroundingsErr,
+		checkPorts(offer.Running, offer.Origin.Ports),
 		c.checkClaims(r.Rules, claimed, r.planned),
 	)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/vm/libvirt/ovs"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
@@ -35,11 +36,12 @@ type Properties struct {
 	Inode  uint64 `json:"inode,omitzero"`
 	Device string `json:"device,omitzero"` // as in a File
 
-	LinkType string `json:"link_type,omitzero"` // of a bridge
-	MTU      int    `json:"mtu,omitzero"`
-	Up       bool   `json:"up,omitzero"`
-	Uplink   bool   `json:"uplink,omitzero"` // a bridge has a port that leads off the host
-	VLANs    bool   `json:"vlans,omitzero"`  // a bridge keeps VLANs apart
+	LinkType  string `json:"link_type,omitzero"` // of a bridge
+	MTU       int    `json:"mtu,omitzero"`
+	Up        bool   `json:"up,omitzero"`
+	Uplink    bool   `json:"uplink,omitzero"`     // a bridge has a port that leads off the host
+	OVSUplink bool   `json:"ovs_uplink,omitzero"` // the same for Open vSwitch, for which Uplink is always set
+	VLANs     bool   `json:"vlans,omitzero"`      // a bridge keeps VLANs apart
 
 	Gateways []string `json:"gateways,omitzero"`  // the host's addresses in a network
 	Backed   bool     `json:"backed,omitzero"`    // a disk has all its backing files
@@ -135,7 +137,7 @@ func (d dependency) compare(ours, theirs Properties) (flaw string) {
 		return fmt.Sprintf("has an MTU of %d, and the guest may be using %d; raise it", ours.MTU, mtu)
 	case theirs.Up && !ours.Up:
 		return "is down"
-	case theirs.Uplink && !ours.Uplink:
+	case theirs.Uplink && !ours.Uplink, theirs.OVSUplink && !ours.OVSUplink:
 		return "has no port that leads off the host and is up, so the guest would be cut off"
 	case theirs.VLANs && !ours.VLANs:
 		return "does not filter VLANs, and the domain's does"
@@ -353,17 +355,38 @@ func linkProperties(name string, asBridge bool) (p Properties, err error) {
 		p.LinkType = link.Type()
 	}
 	device, isBridge := link.(*netlink.Bridge)
+	if !isBridge && asBridge {
+		switches, err := ovs.Read()
+		p.OVSUplink = switches.HasUplink(name, leadsOffHost)
+		return p, err
+	}
 	if !isBridge {
-		return p, nil // the ports of Open vSwitch cannot be seen from here
+		return p, nil
 	}
-	p.VLANs = device.VlanFiltering != nil && *device.VlanFiltering
-	links, err := netlink.LinkList()
-	for try := 1; errors.Is(err, netlink.ErrDumpInterrupted) && try < maxLinkListings; try++ {
-		links, err = netlink.LinkList()
-	}
+	p.VLANs = filtersVLANs(device)
+	links, err := listWhole(netlink.LinkList)
 	p.Uplink = slices.ContainsFunc(links, func(port netlink.Link) bool {
 		works := port.Attrs().RawFlags&unix.IFF_RUNNING != 0
 		return works && port.Attrs().MasterIndex == device.Index && port.Type() != "tuntap" && port.Type() != "veth"
 	})
 	return p, err
+}
+
+// leadsOffHost is false of a guest's TAP, and of the veth of a container.
+func leadsOffHost(port ovs.Interface) bool {
+	link, err := netlink.LinkByName(port.Name)
+	return err == nil && link.Type() != "tuntap" && (link.Type() != "veth" || !port.Labelled)
+}
+
+func filtersVLANs(bridge *netlink.Bridge) bool {
+	return bridge.VlanFiltering != nil && *bridge.VlanFiltering
+}
+
+// listWhole repeats a listing that the kernel has interrupted for a change.
+func listWhole[T any](list func() (T, error)) (T, error) {
+	all, err := list()
+	for try := 1; errors.Is(err, netlink.ErrDumpInterrupted) && try < maxLinkListings; try++ {
+		all, err = list()
+	}
+	return all, err
 }

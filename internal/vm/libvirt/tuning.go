@@ -47,3 +47,6 @@ const recordInterval = 100 * time.Millisecond
 
 // exitTime is how long a QEMU may take from closing its images to its exit. It is a guess.
 const exitTime = 500 * time.Millisecond
+
+// guestAgentSeconds is how long a guest's agent has for an answer. It is libvirt's own default.
+const guestAgentSeconds = 5

@@ -1,0 +1,168 @@
+// Package ovs reads a host's Open vSwitch, and plugs ports into it, through ovs-vsctl.
+//
+// The kernel does not say which bridge of Open vSwitch a device belongs to.
+package ovs
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+)
+
+const (
+	socket = "/run/openvswitch/db.sock"
+
+	// timeout is for a daemon that hangs. A call takes about 10 ms.
+	timeout = "--timeout=10"
+)
+
+// Interfaces are those of all a host's bridges.
+type Interfaces []Interface
+
+// An Interface is a device or a tunnel in a port of a bridge.
+type Interface struct {
+	Name, Bridge string
+	Type         string // empty or "system" for a device of the kernel's
+	Peer         string // the other end of a patch
+	Up           bool
+
+	// Labelled means that a manager has noted on it which guest or container it serves.
+	Labelled bool
+
+	// Plain means that the bridge's name says all about it: it has no label, VLAN or limit, and
+	// no controller steers the bridge.
+	Plain bool
+}
+
+// Read returns nothing on a host that does not run Open vSwitch.
+func Read() (Interfaces, error) {
+	if _, err := os.Stat(socket); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	bridges, err := list("Bridge", "name", "ports", "controller", "fail_mode")
+	if err != nil {
+		return nil, err
+	}
+	ports, err := list("Port", "_uuid", "interfaces", "tag", "trunks", "vlan_mode", "qos", "external_ids", "protected")
+	if err != nil {
+		return nil, err
+	}
+	interfaces, err := list("Interface", "_uuid", "name", "type", "link_state", "options", "external_ids", "ingress_policing_rate")
+	if err != nil {
+		return nil, err
+	}
+	var all Interfaces
+	for _, bridge := range bridges { // any order
+		for id := range strings.FieldsSeq(bridge["ports"]) {
+			port := ports[id]
+			for id := range strings.FieldsSeq(port["interfaces"]) {
+				if device, found := interfaces[id]; found { // or else it has just been removed
+					all = append(all, describe(bridge, port, device))
+				}
+			}
+		}
+	}
+	return all, nil
+}
+
+type row map[string]string
+
+// list returns the rows of a table by their first column.
+func list(table string, columns ...string) (map[string]row, error) {
+	text, err := vsctl("--format=csv", "--data=bare", "--no-headings", "--columns="+strings.Join(columns, ","), "list", table)
+	if err != nil {
+		return nil, err
+	}
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.FieldsPerRecord = len(columns)
+	records, err := reader.ReadAll()
+	rows := map[string]row{}
+	for _, cells := range records {
+		rows[cells[0]] = row{}
+		for i, cell := range cells {
+			rows[cells[0]][columns[i]] = cell
+		}
+	}
+	return rows, err
+}
+
+func describe(bridge, port, device row) Interface {
+	i := Interface{Name: device["name"], Bridge: bridge["name"], Type: device["type"], Up: device["link_state"] == "up"}
+	for option := range strings.FieldsSeq(device["options"]) {
+		if peer, is := strings.CutPrefix(option, "peer="); is {
+			i.Peer = peer
+		}
+	}
+	i.Labelled = device["external_ids"] != "" || port["external_ids"] != ""
+	steered := bridge["controller"] != "" || bridge["fail_mode"] == "secure"
+	inVLAN := port["tag"] != "" || port["trunks"] != "" || port["vlan_mode"] != ""
+	limited := port["qos"] != "" || port["protected"] == "true" || device["ingress_policing_rate"] != "0"
+	i.Plain = !i.Labelled && !steered && !inVLAN && !limited
+	return i
+}
+
+// Find returns the interface of that name. Its device need not exist yet.
+func (all Interfaces) Find(name string) (_ Interface, found bool) {
+	if i := slices.IndexFunc(all, func(i Interface) bool { return i.Name == name }); i >= 0 {
+		return all[i], true
+	}
+	return Interface{}, false
+}
+
+// HasUplink reports whether a bridge, or one that is patched to it, has a working interface that
+// leads off the host. leadsOff answers that for a device of the kernel's.
+func (all Interfaces) HasUplink(bridge string, leadsOff func(Interface) bool) bool {
+	reached := []string{bridge}
+	for next := 0; next < len(reached); next++ {
+		for _, i := range all {
+			switch {
+			case i.Bridge != reached[next]:
+			case i.Type == "patch":
+				if peer, found := all.Find(i.Peer); found && !slices.Contains(reached, peer.Bridge) {
+					reached = append(reached, peer.Bridge)
+				}
+			case !i.Up, i.Type == "internal", i.Type == "tap", strings.HasPrefix(i.Type, "dpdkvhost"):
+			case i.Type == "" || i.Type == "system":
+				if leadsOff(i) {
+					return true
+				}
+			default: // a tunnel, or a card that is driven from user space
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Plug adds a device to a bridge as a plain port, which lasts until the host reboots. It leaves a
+// port of that name alone if somebody has set it up otherwise.
+func Plug(bridge, device string) error {
+	all, err := Read()
+	if err != nil {
+		return err
+	}
+	if old, found := all.Find(device); found {
+		if !old.Plain || old.Bridge != bridge {
+			return nil
+		}
+		// A port that has outlived an earlier device may never take up the new one.
+		if _, err := vsctl("--", "del-port", bridge, device); err != nil {
+			return err
+		}
+	}
+	_, err = vsctl("--", "add-port", bridge, device, "other_config:transient=true")
+	return err
+}
+
+func vsctl(args ...string) ([]byte, error) {
+	out, err := exec.Command("ovs-vsctl", append([]string{timeout, "--db=unix:" + socket}, args...)...).Output()
+	if failed, is := errors.AsType[*exec.ExitError](err); is {
+		return nil, fmt.Errorf("ask Open vSwitch: %s", bytes.TrimSpace(failed.Stderr))
+	}
+	return out, err
+}
