@@ -3,7 +3,6 @@ package libvirt
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // Obstacles joins the refusals of several checks into one error, so that an operator learns of
@@ -32,13 +31,18 @@ func Obstacles(refusals ...error) error {
 
 type obstacles []error
 
-// Error is one numbered line, since each obstacle has its own cure after a semicolon.
+// Error is one numbered line, since each obstacle has its own cure after a semicolon. It only counts
+// those that do not fit.
 func (o obstacles) Error() string {
-	var numbered []string
-	for i, one := range o {
-		numbered = append(numbered, fmt.Sprintf("(%d) %v", i+1, one))
+	text := fmt.Sprint("(1) ", o[0])
+	for i := 1; i < len(o); i++ {
+		next := fmt.Sprintf("; (%d) %v", i+1, o[i])
+		if len(text)+len(next) > maxObstaclesText {
+			return fmt.Sprintf("%s; and %d more", text, len(o)-i)
+		}
+		text += next
 	}
-	return strings.Join(numbered, "; ")
+	return text
 }
 
 func (o obstacles) Unwrap() []error { return o }

@@ -50,3 +50,6 @@ const exitTime = 500 * time.Millisecond
 
 // guestAgentSeconds is how long a guest's agent has for an answer. It is libvirt's own default.
 const guestAgentSeconds = 5
+
+// maxObstaclesText is well within the 4,096 characters that a controller takes.
+const maxObstaclesText = 3000

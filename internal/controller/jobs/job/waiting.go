@@ -222,6 +222,9 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	} else if !task.Profiled && task.From != "" {
 		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"
 	}
+	if task.LastFailure != "" { // which is what the operator must mend
+		reason = task.LastFailure + "; then " + reason
+	}
 	s.abort(task, cmp.Or(task.Reason, reason))
 }
 

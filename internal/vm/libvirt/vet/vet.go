@@ -73,7 +73,13 @@ type checker struct {
 	host    Host
 	running bool
 	domain  *element
+
+	refusals []error
+	cures    []string // the entries of Rules.Allowed that would lift those, quoted
 }
+
+// maxRefusals keeps an error within what a controller passes on.
+const maxRefusals = 6
 
 func (c *checker) rewrite(text string) (string, error) {
 	var err error
@@ -86,39 +92,56 @@ func (c *checker) rewrite(text string) (string, error) {
 	if err := c.domain.checkSingle("seclabel", "sysinfo"); err != nil {
 		return "", fmt.Errorf("the domain's definition %w", err)
 	}
-	if err := c.checkChildren(c.domain, ""); err != nil {
-		return "", err
+	if c.checkChildren(c.domain, ""); len(c.refusals) > 0 {
+		return "", c.refusal()
 	}
 	var out strings.Builder
 	c.domain.write(&out)
 	return out.String(), nil
 }
 
-func (c *checker) checkChildren(parent *element, parentPath string) error {
+func (c *checker) checkChildren(parent *element, parentPath string) {
 	for _, child := range parent.children {
-		if err := c.check(child, strings.TrimPrefix(parentPath+"/"+child.name, "/")); err != nil {
-			return err
+		if len(c.refusals) < maxRefusals {
+			c.check(child, strings.TrimPrefix(parentPath+"/"+child.name, "/"))
 		}
 	}
-	return nil
 }
 
 // check takes the element's path from <domain>, such as devices/disk/source.
-func (c *checker) check(e *element, path string) error {
+func (c *checker) check(e *element, path string) {
 	if path == "metadata" || slices.Contains(c.Allowed, path) {
-		return nil // libvirt only stores metadata
+		return // libvirt only stores metadata
 	}
-	if err := c.checkItself(e, kindOf(path)); err != nil {
-		cure := path
-		if outside := (outsideError{}); errors.As(err, &outside) {
-			cure = filepath.Dir(outside.path)
-		}
-		if unlisted := (unlistedError{}); errors.As(err, &unlisted) {
-			cure = unlisted.entry
-		}
-		return fmt.Errorf("the domain's %.100q %w; change the domain, or add %.200q to domains-may-use in this agent's configuration", path, err, cure)
+	err := c.checkItself(e, kindOf(path))
+	if err == nil {
+		c.checkChildren(e, path)
+		return
 	}
-	return c.checkChildren(e, path)
+	cure := path
+	if outside := (outsideError{}); errors.As(err, &outside) {
+		cure = filepath.Dir(outside.path)
+	}
+	unlisted, isUnlisted := errors.AsType[unlistedError](err)
+	if isUnlisted {
+		cure = unlisted.entry
+	}
+	if cure = fmt.Sprintf("%.200q", cure); !slices.Contains(c.cures, cure) {
+		c.refusals = append(c.refusals, fmt.Errorf("the domain's %.100q %w", path, err))
+		c.cures = append(c.cures, cure)
+	}
+	if isUnlisted { // a disk on a server may need a secret too
+		c.checkChildren(e, path)
+	}
+}
+
+// refusal names all that is wrong, and then all the cures.
+func (c *checker) refusal() error {
+	all := c.refusals[0]
+	for _, next := range c.refusals[1:] {
+		all = fmt.Errorf("%w; %w", all, next)
+	}
+	return fmt.Errorf("%w; change the domain, or add %s to domains-may-use in this agent's configuration", all, strings.Join(c.cures, ", "))
 }
 
 func (c *checker) checkItself(e *element, kind string) error {

@@ -275,3 +275,13 @@ func TestOnlyMetadataKeepsItsTextInPieces(t *testing.T) {
 		t.Errorf("got %s, %v; want %s", got, err, want)
 	}
 }
+
+// Bug 1217.
+func TestARefusalNamesEveryEntryThatTheDomainNeeds(t *testing.T) {
+	const volume = `<disk type='network'><driver type='raw'/><auth><secret type='ceph' uuid='cinder'/></auth>
+		<source protocol='rbd' name='vms/db'><host name='ceph'/></source></disk>`
+	_, err := rules.Running(fakeHost{}, domain(device(volume+volume+`<filesystem/>`)))
+	if want := `add "rbd://ceph/vms", "secret:cinder", "devices/filesystem" to`; err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("the refusal is %v, want %s", err, want)
+	}
+}
