@@ -527,3 +527,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1215: a deleted domain boots again, a crash has no event, and three more](bug-1215-five-wrong-answers.md) | Fixed. |
 | [Bug 1202: a reboot boots an overlay that has been committed](bug-1202-a-committed-overlay.md) | Fixed. |
 | [Bug 1219: a touched base image counts as another file](bug-1219-a-touched-base.md) | Fixed for domains. |
+| [Bug 1205: a domain arrives with no network](bug-1205-a-port-is-left-unplugged.md) | Fixed. |
+| [Bug 1206: what a network filter has learned does not follow the guest](bug-1206-a-filter-forgets.md) | Fixed. |
+| [Bug 1207: a guest that a backup has frozen moves, and stays frozen](bug-1207-a-frozen-guest.md) | Fixed. |
+| [Bug 1217: the dry run omits checks that the move makes](bug-1217-a-dry-run-omits-checks.md) | Fixed. |
+| [Bug 1218: a CPU feature that the guest lacks is required](bug-1218-a-masked-cpu-feature.md) | Fixed. |
+| [Bug 1220: a guest's own change counts as an edit](bug-1220-a-guests-own-change.md) | Fixed. |
