@@ -111,6 +111,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [A rack's cordon is a record with exceptions](rack-cordons.md) | One write changes it and the hosts, so no controller has to have seen a host join. |
 | [Safe to power off](safe-to-power-off.md) | Confirmations are remembered, and a silent host is passed over if no probe finds its kernel (bug 174). |
+| [A good verdict needs a report](positive-reports.md) | `safe`, `aborted`, "undamaged" and "never ran" each need a positive report, and the simulation drops each in turn. |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [One stored goal](goals.md) | Every boot, stop and reassignment is a goal, which any leader can finish. |

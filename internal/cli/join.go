@@ -35,7 +35,7 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 	flags := cmd.Flags()
 	flags.StringVar(&node.Name, "name", "", "the `name` to join under (default: the name in the token, or else the current name or the hostname)")
 	flags.TextVar(&node.Addr, "addr", netip.Addr{}, "the daemon's IPv4 `address` (default: the current one, or else the one that routes to the controllers)")
-	flags.StringVar(&node.Rack, "rack", "", "the `name` of the host's rack")
+	flags.StringVar(&node.Rack, "rack", "", "the `name` of the machine's rack")
 	flags.StringVar(&node.Memory, "memory", "", "the `size` of the host's memory that VMs may use")
 	flags.StringVar(&node.Link, "link", "", "the `rate` of the host's link (default 10Gbit)")
 	flags.StringSliceVar((*[]string)(&node.GuestDirs), "guest-dirs", nil, "the only `directories` from which the host opens guests' files (default /var/lib/ferry/guests)")

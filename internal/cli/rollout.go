@@ -59,7 +59,7 @@ been replaced. Exit code 1 means that something old is left, which the command n
 	flags.StringVar(&order.Command, "run", "", runUsage)
 	flags.StringVar(&order.Id, "id", "", "a `name` for the rollout; repeating the command with the same name follows that rollout")
 	flags.StringVar(&order.Reason, "reason", "", "why, for the record and for other operators")
-	flags.StringSliceVar(&order.ControlPlane, "control-plane", nil, "a `rack` that has a control machine which is no host; no two such racks are closed at once")
+	flags.StringSliceVar(&order.ControlPlane, "control-plane", nil, "a `rack` that has a control machine which has not named its rack, or \"none\"; no two such racks are closed at once")
 	deadline := flags.Duration("deadline", ferryv1.DefaultRolloutDeadline, "pause no VM and start no command after this long")
 	returnWithin := flags.Duration("return-within", 0, "leave out a host that is not back this long after its command (default 20m, or a tenth of a shorter deadline)")
 	maxFailures := flags.Int32("max-failures", 0, "stop once more hosts than this have failed (default 2% of them, or the largest rack)")

@@ -313,11 +313,12 @@ type listedVM struct {
 
 	QEMUVersion  string `json:"qemu_version,omitzero"`
 	QEMUReplaced bool   `json:"qemu_replaced,omitzero"`
+	Unchecked    bool   `json:"unchecked,omitzero"`
 }
 
 func vmJSON(vm *ferryv1.VM) listedVM {
 	s := vm.Spec
-	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Ip6, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps, vm.QemuVersion, vm.QemuReplaced}
+	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Ip6, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps, vm.QemuVersion, vm.QemuReplaced, vm.Unchecked}
 }
 
 func vmDiscardCommand() *cobra.Command {

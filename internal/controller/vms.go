@@ -51,7 +51,7 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 	if req.Brief {
 		describe = ferryv1.BriefVMOf
 	}
-	response := &ferryv1.ListVMsResponse{}
+	response, unchecked := &ferryv1.ListVMsResponse{}, t.Jobs.Unchecked()
 	for vm, state := range candidates {
 		if vm.Name <= req.PageToken || req.At != "" && !there[vm.Host] || req.Tenant != "" && vm.Tenant != req.Tenant || req.State != "" && state != req.State {
 			continue
@@ -61,6 +61,7 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 			break
 		}
 		described := describe(vm, state)
+		described.Unchecked = unchecked[vm.Name]
 		if vm.Hypervisor.Abilities().Machine {
 			host, _ := t.Fleet.Host(vm.Host)
 			held := host.Report.CopyOf(vm.Name)

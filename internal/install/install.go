@@ -133,7 +133,7 @@ func (c Cluster) WritePerson(dir string, role pki.Role) error {
 	return client.Config{Controllers: c.Controllers, Certs: CertsDir("", role)}.Write(dir)
 }
 
-// A Node is one daemon. The fields after Addr are for hosts, and as flags take them.
+// A Node is one daemon. The fields after Rack are for hosts, and as flags take them.
 type Node struct {
 	Role pki.Role   `yaml:"-"`
 	Name string     `yaml:"-"`

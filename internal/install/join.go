@@ -200,9 +200,9 @@ func addressFacing(other netip.Addr) (netip.Addr, error) {
 
 func (n Node) check() error {
 	switch {
-	case n.Role != pki.Host && n.Rack+n.Memory+n.Link+n.Uplink+n.Pod+n.PodUplink+strings.Join(n.GuestDirs, "") != "":
-		return fmt.Errorf("the token is for a %s, and only a host takes --rack, --memory, --link, --uplink, --pod, --pod-uplink and --guest-dirs", n.Role)
-	case (n.Memory == "") != (n.Rack == ""):
+	case n.Role != pki.Host && n.Memory+n.Link+n.Uplink+n.Pod+n.PodUplink+strings.Join(n.GuestDirs, "") != "":
+		return fmt.Errorf("the token is for a %s, and only a host takes --memory, --link, --uplink, --pod, --pod-uplink and --guest-dirs", n.Role)
+	case n.Role == pki.Host && (n.Memory == "") != (n.Rack == ""):
 		return errors.New("a host that runs VMs needs both --rack and --memory; a gateway, which runs none, needs neither, or --memory 0")
 	case n.PodUplink != "" && n.Pod == "":
 		return errors.New("--pod-uplink needs --pod, which names the pod that has that uplink")

@@ -377,7 +377,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 776: a drain restarts a VM whose destination is only away](bug-776-a-restart-for-an-absent-host.md) | Fixed. |
 | [Bug 777: a host that died before the upgrade keeps drains from being safe](bug-777-a-host-that-died-before-the-upgrade.md) | Open. |
 | [Bug 780: a move hook changes the hardware of a domain's next boot](bug-780-a-hook-changes-the-hardware.md) | Fixed. |
-| [Bug 781: a control plane in adopted domains does not come back](bug-781-a-domain-that-runs-the-store.md) | Narrowed. |
+| [Bug 781: a control plane in adopted domains does not come back](bug-781-a-domain-that-runs-the-store.md) | Fixed. |
 | [Bug 782: a restart of the store hides an earlier restore](bug-782-a-restart-hides-a-restore.md) | Fixed. |
 | [Bug 783: a move hook that exits with 255 is called again and again](bug-783-a-hook-exits-with-255.md) | Fixed. |
 | [Bug 784: a move reorders mixed text in a domain's metadata](bug-784-reordered-metadata.md) | Fixed. |
@@ -399,7 +399,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 817: a restore leaves the route of an external VM that was replaced](bug-817-an-orphan-route-after-a-restore.md) | Fixed. |
 | [Bug 818: a booting VM that moves no longer holds up its spread group's restarts](bug-818-a-booting-vm-that-moves.md) | Fixed. |
 | [Bug 850: a rack's command runs twice after a restore](bug-850-a-command-runs-twice.md) | Fixed. |
-| [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Open. |
+| [Bug 851: a rollout closes two racks of the control plane at once](bug-851-a-control-machine-that-is-no-host.md) | Fixed. |
 | [Bug 852: backups show domains' secrets](bug-852-secrets-in-backups.md) | Fixed. |
 | [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed in part. |
 | [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |

@@ -24,7 +24,7 @@ Only hosts that have held the VM know its lineage, so no other host can pin a VM
 | Keep the mark in the VM's record | An agent of 85a756e2 cannot swap a record with a field that it does not know. A restore would lose the mark, and a controller would have to change a record in the middle of a handover. |
 | Keep the VM's last moves in its label | Any bound on that list leaves the same gap. |
 
-**Limits.** A VM can still move while nobody but a silent source knows of the damage. It is marked when that source is back. An agent of 85a756e2 drops the lineage, so
+**Limits.** A VM can still move while nobody but a silent source knows of the damage. It is listed as `unchecked` meanwhile (`TestAVMIsUncheckedUntilItsCheckIsReportedOrItBoots`), for as long as the ledger keeps its job, and is marked when that source is back. An agent of 85a756e2 drops the lineage, so
 during an upgrade a VM that moves on through one before it is marked stays unmarked. Its job still says `damaged`.
 
 **Tests.** In `agent`: `TestANewHostHearsOfAMissedWriteFromItsSourcesNextAgent`, which was the marked test, and `damage_test.go`. In `controller/jobs`: `TestALeaderHasADamagedVMMarkedUnlessItWasBootedSince`.

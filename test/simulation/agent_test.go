@@ -75,6 +75,9 @@ func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusR
 	status.UnsettledDisks = a.h.listDisks(handover.DiskLabel.AwaitsPeer)
 	status.HostList = agentv1.EditionOf(a.h.hostList.GetEdition().Fleet())
 	status.Software = &agentv1.Software{Boot: fmt.Sprint(a.h.boots)}
+	if req.Msg.SearchProcesses {
+		status.OtherGuests = a.h.w.otherGuests[a.h.Name]
+	}
 	a.falsify(status)
 	return connect.NewResponse(status), nil
 }

@@ -83,6 +83,13 @@ func TestADeadlineIncludesTheWaitForAForgottenVM(t *testing.T) {
 	}
 }
 
+// In this run, the source of a move that only makes room is cut off (bug 1212).
+func TestADrainThatHasEmptiedItsHostIsNotPartial(t *testing.T) {
+	if r := playAll(t, build(t), []int{5000002821}, func(result) bool { return false })[0]; r.Failure != "" {
+		t.Error(r.Failure)
+	}
+}
+
 // Each seed is played in two processes, after different runs.
 func TestASeedAlwaysPlaysTheSameRun(t *testing.T) {
 	binary := build(t)

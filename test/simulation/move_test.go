@@ -222,7 +222,7 @@ func (m *move) awaitSettlement() {
 			m.from.settleDisk(name, m.To, m.to.disks[name].label)
 			m.to.settleDisk(name, m.From, m.from.disks[name].label)
 		}
-		m.end(trace.Report{Outcome: trace.Moved, Sequence: m.staged.label.Sequence, Digest: 1, Frozen: 1})
+		m.end(trace.Report{Outcome: trace.Moved, Sequence: m.staged.label.Sequence, Digest: 1, Frozen: 1 + m.w.missedWrites})
 	case m.hasDisk() && m.inDoubt() && m.from.reachesStore() && m.from.record(m.spec.Name).VM.Host == m.To: // the record has followed the disk
 		m.from.discard(m.spec.Name)
 	case m.report == nil && m.inDoubt():

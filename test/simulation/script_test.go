@@ -36,6 +36,9 @@ var waits = []time.Duration{0, 0, 3 * time.Millisecond, 40 * time.Millisecond, 2
 // draw gives each run only some of the kinds. A run with every kind of fault would never be calm
 // for long enough to be held to an outcome.
 func draw(seed int) script {
+	if seed >= droppedSeeds && seed < rackChangeSeeds {
+		return drawDroppedReport(seed)
+	}
 	if seed >= rackChangeSeeds && seed < tightSeeds {
 		return script{seed: seed, racks: 3, steps: []step{{kind: &kind{do: (*world).changeRackDuringCheck}}}}
 	}

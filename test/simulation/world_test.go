@@ -62,6 +62,7 @@ type world struct {
 	bootBook
 	diskBook
 	answerBook
+	badNews
 	rolloutBook
 
 	broken     rule

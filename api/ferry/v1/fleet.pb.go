@@ -522,8 +522,10 @@ type VM struct {
 	MovingTo string `protobuf:"bytes,5,opt,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"`
 	// The version of the QEMU process that runs the VM, and whether QEMU's binary has been replaced
 	// on the host since that process started. Only ListVMs sets these.
-	QemuVersion   string `protobuf:"bytes,70,opt,name=qemu_version,json=qemuVersion,proto3" json:"qemu_version,omitempty"`
-	QemuReplaced  bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
+	QemuVersion  string `protobuf:"bytes,70,opt,name=qemu_version,json=qemuVersion,proto3" json:"qemu_version,omitempty"`
+	QemuReplaced bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
+	// A move since the VM's boot has not reported its whole-memory check. Only ListVMs sets this.
+	Unchecked     bool `protobuf:"varint,72,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *VM) GetQemuVersion() string {
 func (x *VM) GetQemuReplaced() bool {
 	if x != nil {
 		return x.QemuReplaced
+	}
+	return false
+}
+
+func (x *VM) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
 	}
 	return false
 }
@@ -1418,7 +1427,7 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xd3\x01\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xf1\x01\n" +
 	"\x02VM\x12\"\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +
@@ -1426,7 +1435,8 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1b\n" +
 	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\x12!\n" +
 	"\fqemu_version\x18F \x01(\tR\vqemuVersion\x12#\n" +
-	"\rqemu_replaced\x18G \x01(\bR\fqemuReplaced\"\xcd\x03\n" +
+	"\rqemu_replaced\x18G \x01(\bR\fqemuReplaced\x12\x1c\n" +
+	"\tunchecked\x18H \x01(\bR\tunchecked\"\xcd\x03\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +

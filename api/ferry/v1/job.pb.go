@@ -1141,6 +1141,9 @@ type Plan struct {
 	// From the start of the job's window to the job's end. Until a schedule's moves
 	// begin, and for a preparation: the time that copying ahead takes.
 	Estimate *durationpb.Duration `protobuf:"bytes,1,opt,name=estimate,proto3" json:"estimate,omitempty"`
+	// Set if links were slow when moves last used them. `estimate` then goes by those rates, and this by
+	// the rates on which the plan rests.
+	BestEstimate *durationpb.Duration `protobuf:"bytes,26,opt,name=best_estimate,json=bestEstimate,proto3" json:"best_estimate,omitempty"`
 	// A lower bound on the time: the VMs' non-zero memory divided by the bottleneck's rate.
 	WireBound *durationpb.Duration `protobuf:"bytes,2,opt,name=wire_bound,json=wireBound,proto3" json:"wire_bound,omitempty"`
 	// The link that sets the time, such as "r0's uplink", and its rate.
@@ -1203,6 +1206,13 @@ func (*Plan) Descriptor() ([]byte, []int) {
 func (x *Plan) GetEstimate() *durationpb.Duration {
 	if x != nil {
 		return x.Estimate
+	}
+	return nil
+}
+
+func (x *Plan) GetBestEstimate() *durationpb.Duration {
+	if x != nil {
+		return x.BestEstimate
 	}
 	return nil
 }
@@ -2396,9 +2406,10 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\tR\vincarnation\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\x03R\acarried\"\xe7\x04\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\xa7\x05\n" +
 	"\x04Plan\x125\n" +
-	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x128\n" +
+	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x12>\n" +
+	"\rbest_estimate\x18\x1a \x01(\v2\x19.google.protobuf.DurationR\fbestEstimate\x128\n" +
 	"\n" +
 	"wire_bound\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\twireBound\x12\x1e\n" +
 	"\n" +
@@ -2582,40 +2593,41 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	18, // 31: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
 	17, // 32: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
 	17, // 33: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	17, // 34: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	8,  // 35: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	17, // 36: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
-	8,  // 37: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
-	17, // 38: ferry.v1.Plan.route_time:type_name -> google.protobuf.Duration
-	17, // 39: ferry.v1.Plan.stopped_disk_time:type_name -> google.protobuf.Duration
-	17, // 40: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 41: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
-	12, // 42: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	18, // 43: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	19, // 44: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	20, // 45: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
-	17, // 46: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	17, // 47: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 48: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
-	18, // 49: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	17, // 50: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	17, // 51: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	14, // 52: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	15, // 53: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	15, // 54: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	14, // 55: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	13, // 56: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
-	17, // 57: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
-	17, // 58: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	17, // 59: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	17, // 60: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	17, // 61: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	17, // 62: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	17, // 34: ferry.v1.Plan.best_estimate:type_name -> google.protobuf.Duration
+	17, // 35: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	8,  // 36: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	17, // 37: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	8,  // 38: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
+	17, // 39: ferry.v1.Plan.route_time:type_name -> google.protobuf.Duration
+	17, // 40: ferry.v1.Plan.stopped_disk_time:type_name -> google.protobuf.Duration
+	17, // 41: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 42: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 43: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	18, // 44: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	19, // 45: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	20, // 46: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	17, // 47: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	17, // 48: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 49: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
+	18, // 50: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	17, // 51: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	17, // 52: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	14, // 53: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	15, // 54: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	15, // 55: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	14, // 56: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	13, // 57: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
+	17, // 58: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
+	17, // 59: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	17, // 60: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	17, // 61: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	17, // 62: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	17, // 63: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

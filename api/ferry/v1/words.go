@@ -169,6 +169,11 @@ func (o *Order) WindowLength() time.Duration {
 	return cmp.Or(o.GetDeadline().AsDuration(), DefaultDeadline)
 }
 
+// PlannedTime is the estimate on which the plan rests, which counts no link as slow for having been so earlier.
+func (p *Plan) PlannedTime() time.Duration {
+	return cmp.Or(p.GetBestEstimate(), p.GetEstimate()).AsDuration()
+}
+
 // Places names the racks and hosts that the order drains, or the one that it returns VMs to.
 func (o *Order) Places() []string {
 	if place := cmp.Or(o.GetDrain(), o.GetReturnTo()); place != "" {

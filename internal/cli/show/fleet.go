@@ -21,6 +21,15 @@ func VMs(w io.Writer, vms []*ferryv1.VM) {
 		}
 		return append(cells, s.Name, vm.Host, vm.State, sizes[s.Memory], cmp.Or(s.Tenant, "-"), cmp.Or(s.Ip, "-"), cmp.Or(s.Mac, "-"), strconv.Itoa(int(vm.Sequence)))
 	})
+	var unchecked []string
+	for _, vm := range vms {
+		if vm.Unchecked {
+			unchecked = append(unchecked, vm.Spec.Name)
+		}
+	}
+	if len(unchecked) > 0 {
+		fmt.Fprintf(w, "unchecked, since a move has not reported its memory check: %s\n", Names(unchecked))
+	}
 }
 
 // VM describes one VM, and gives the command that would create it again.
@@ -46,6 +55,9 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 	row("mac", s.Mac)
 	row("sequence", vm.Sequence)
 	row("memory", sizeOrDash(s.Memory))
+	if vm.Unchecked {
+		row("memory check", "not reported for a move since its boot; see ferry history "+s.Name)
+	}
 	if vm.QemuReplaced {
 		row("QEMU", vm.QemuVersion+", which has since been replaced on disk")
 	} else {

@@ -402,6 +402,9 @@ func planLine(job *ferryv1.Job) string {
 	}
 	if p.GetBytes() > 0 { // else they are there already, or an earlier job is moving them
 		line += fmt.Sprintf(", %s in about %s", size(p.Bytes), span(p.Estimate))
+		if p.BestEstimate != nil {
+			line += fmt.Sprintf(" at the rates that the last moves reached, or %s if the links now carry more", span(p.BestEstimate))
+		}
 	}
 	if p.GetBottleneck() != "" {
 		line += ", limited by " + p.Bottleneck

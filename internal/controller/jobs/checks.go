@@ -21,6 +21,8 @@ func (r *Runner) collectChecks() {
 	damaged := r.fleet.Damaged()
 	r.events.NoteDamaged(damaged)
 	r.with(func(s *job.State, _ time.Time) {
+		doubts := map[string]doubt{}
+		defer func() { r.doubts = doubts }()
 		for _, j := range fleet.InOrder(r.known) {
 			if !j.isAdmitted() {
 				continue
@@ -34,6 +36,7 @@ func (r *Runner) collectChecks() {
 				if pending := task.PendingCheck(); pending != nil {
 					r.startOnce("check "+pending.Id, func() { r.awaitCheck(task, pending) })
 				}
+				r.reviewDoubt(task, doubts)
 				if task.AwaitsItsSource() {
 					vm, _ := r.fleet.Describe(task.VM.Name)
 					s.ReviseUnknown(task, vm)

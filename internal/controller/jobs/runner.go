@@ -52,6 +52,8 @@ type Runner struct {
 	// Arrived, unless it is nil, is called with the record of each VM that has moved, before that is reported.
 	Arrived func(context.Context, fleet.VM)
 
+	doubts map[string]doubt // by move; it needs the lock
+
 	term        context.Context
 	ledger      *ledger.Client
 	fleet       *inventory.Inventory

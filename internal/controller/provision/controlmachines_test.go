@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -13,7 +14,7 @@ var controllersMAC, otherMAC = net.HardwareAddr{0x52, 0x54, 0, 0, 0, 1}, net.Har
 
 func checkDomainWith(mac net.HardwareAddr) error {
 	domain := &agentv1.Domain{Interfaces: []*agentv1.DomainInterface{{Mac: mac}}}
-	return checkIsNoControlMachine(domain, []netip.Addr{netip.MustParseAddr("192.0.2.1")}, []net.HardwareAddr{controllersMAC})
+	return checkIsNoControlMachine(domain, []ledger.Machine{{Addr: netip.MustParseAddr("192.0.2.1"), MACs: []string{controllersMAC.String()}}})
 }
 
 func TestAControllerDoesNotAdoptItsOwnDomain(t *testing.T) {

@@ -167,11 +167,15 @@ func (c *Creator) adopt(ctx context.Context, domain foundDomain, wishes adoption
 	if old, found := c.Fleet.FormerName(domain.host, domain.Name, domain.Uuid); found {
 		return refusalFor(repair.Renamed(old, domain.Name))
 	}
-	if err := checkIsNoControlMachine(domain.Domain, c.Ledger.Members(), ownCards()); err != nil {
+	machines, err := vitalMachines(ctx, c.Ledger)
+	if err != nil {
+		return err
+	}
+	if err := checkIsNoControlMachine(domain.Domain, machines); err != nil {
 		return err
 	}
 	var boots map[string]power.Boot
-	err := c.Jobs.WithRoom(func(plan.Fleet) error { // which also keeps others from handing out addresses
+	err = c.Jobs.WithRoom(func(plan.Fleet) error { // which also keeps others from handing out addresses
 		vm, err := c.draftDomain(ctx, domain, wishes, forgottenServers)
 		if err == nil {
 			boots, err = c.record(ctx, []power.NewVM{{VM: &vm, At: domain.host}})

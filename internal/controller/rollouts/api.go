@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -53,7 +54,17 @@ func (r *Roller) plan(ctx context.Context, order *ferryv1.RolloutOrder) (draft *
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "%q is the name of a job, a rack or a host, so commands could not tell which is meant; choose another --id", order.Id)
 	}
 	order = proto.CloneOf(order)
-	for _, addr := range r.controlPlane {
+	machines, err := r.Ledger.Machines(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addrs, racks := slices.Clone(r.controlPlane), map[netip.Addr]string{}
+	for _, m := range machines {
+		if racks[m.Addr] = cmp.Or(m.Rack, racks[m.Addr]); m.Role == pki.Controller && !m.IsRetired(time.Now()) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	for _, addr := range addrs {
 		if !slices.Contains(order.ControlPlane, addr.String()) {
 			order.ControlPlane = append(order.ControlPlane, addr.String())
 		}
@@ -63,6 +74,7 @@ func (r *Roller) plan(ctx context.Context, order *ferryv1.RolloutOrder) (draft *
 	var view *rollout.View
 	err = r.with(ctx, func() (err error) {
 		view = r.view()
+		view.ControlRacks = racks
 		if draft, err = rollout.New(order, user, view, now); err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}

@@ -25,6 +25,9 @@ func (l *Layout) CommandLine(n Node) []string {
 	megabits := func(r fleet.Rate) string { return fmt.Sprintf("%fMbit", r/fleet.Mbit) }
 	args := []string{string(n.Role), "--name", n.Name, "--addr", n.Addr.String(),
 		"--data", l.DiskDir(n), "--certs", l.CertsDir(n), "--store", list(l.Stores)}
+	if n.Role != pki.Host {
+		args = append(args, "--rack", "control") // in which no host stands
+	}
 	switch n.Role {
 	case pki.Reflector:
 		args = append(args, "--lag-socket", n.LagSocket(), "--peer-keys", PeerKeys)

@@ -54,6 +54,15 @@ func TombstoneKey(nic fleet.NIC) string {
 // the next leader, which deletes it, that the jobs in the ledger may be long out of date.
 const RestoreMark = "restored"
 
+// MachinePrefix begins the document in which a daemon of the control plane describes its machine.
+const MachinePrefix = "machine/"
+
+// MaxMachineBytes bounds such a document. It has room for 200 network cards.
+const MaxMachineBytes = 4 << 10
+
+// MachineKey names that document for a daemon, which may write it whatever its role.
+func MachineKey(role, name string) string { return MachinePrefix + role + "/" + name }
+
 // InvitationPrefix begins the document of each token. A restore leaves those out, because
 // the backup does not say who has joined since.
 const InvitationPrefix = "invitation/"

@@ -97,6 +97,7 @@ func opensMove(next fleet.VM, incarnation string) bool {
 
 // An edit is a change, decoded if it is to a VM or a host.
 type edit struct {
+	key   string
 	value []byte
 	vm    versions[fleet.VM]
 	host  versions[fleet.Host]
@@ -107,7 +108,7 @@ type versions[T any] struct{ old, next *T }
 
 func parseEdit(change *ledgerv1.Change) (e edit, err error) {
 	key := change.GetOld().GetKey()
-	e.value = change.GetValue()
+	e.key, e.value = key, change.GetValue()
 	if name, ok := strings.CutPrefix(key, ledgerv1.VMPrefix); ok {
 		e.vm, err = parseVersions(change, name, func(vm *fleet.VM) string { return vm.Name })
 	} else if name, ok := strings.CutPrefix(key, ledgerv1.HostPrefix); ok {
@@ -149,6 +150,8 @@ func parseVersions[T any](change *ledgerv1.Change, name string, nameOf func(*T) 
 func (e edit) check(self *pki.Identity, caller pki.Peer, incarnation string) error {
 	switch {
 	case caller.Role == pki.Controller, caller.Role == pki.Operator, caller.Role == pki.Store:
+		return nil
+	case caller.Role == pki.Reflector && e.key == ledgerv1.DocumentPrefix+ledgerv1.MachineKey(string(caller.Role), caller.Name) && len(e.value) <= ledgerv1.MaxMachineBytes:
 		return nil
 	case caller.Role != pki.Host:
 		return fmt.Errorf("a %s may only read", caller.Role)

@@ -47,6 +47,7 @@ type Tracker struct {
 	blamed   map[string]slowLink   // the sources that have crawled wherever they tried
 
 	gauges map[linkID]gauge
+	spells map[linkID]gauge // sums over all of a link's last spell of moves, in which no report fades
 }
 
 // A backoff keeps moves off a path for a while.
@@ -70,7 +71,7 @@ func NewTracker() *Tracker {
 		sightings: map[string]sighting{}, racks: map[string]bool{}, accusers: map[string]accuser{},
 		inquiries: map[string]*inquiry{}, provenAt: map[string]time.Time{}, slowRacks: map[string]slowLink{},
 		backoffs: map[Path]backoff{}, suspects: map[string][]slowLink{}, blamed: map[string]slowLink{},
-		crawls: map[string]crawlFinding{}, gauges: map[linkID]gauge{},
+		crawls: map[string]crawlFinding{}, gauges: map[linkID]gauge{}, spells: map[linkID]gauge{},
 	}
 }
 
@@ -205,6 +206,7 @@ func (t *Tracker) Prune(now time.Time) {
 	maps.DeleteFunc(t.crawls, func(_ string, c crawlFinding) bool { return now.Sub(c.at) > 2*crawlPatience })
 	maps.DeleteFunc(t.slowRacks, func(_ string, s slowLink) bool { return now.Sub(s.since) > probeLifetime })
 	maps.DeleteFunc(t.gauges, func(_ linkID, g gauge) bool { return now.Sub(g.at) > gaugeLifetime })
+	maps.DeleteFunc(t.spells, func(_ linkID, g gauge) bool { return now.Sub(g.at) > spellLifetime })
 	maps.DeleteFunc(t.backoffs, func(_ Path, b backoff) bool { return now.Sub(b.until) > maxPathBackoff })
 	maps.DeleteFunc(t.suspects, func(_ string, s []slowLink) bool { return now.Sub(s[len(s)-1].since) > maxPathBackoff })
 	maps.DeleteFunc(t.blamed, func(_ string, s slowLink) bool { return now.Sub(s.since) > maxPathBackoff })

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -31,25 +32,63 @@ func (t *Tracker) NoteRate(path Path, expected plan.Expectation, rate fleet.Rate
 		links = append(links, linkID{expected.FromRack, true, false}, linkID{expected.ToRack, true, true})
 	}
 	for _, id := range links {
-		g := t.gauges[id]
-		elapsed := now.Sub(g.at)
-		kept := math.Exp(-elapsed.Seconds() / gaugeMemory.Seconds())
-		t.gauges[id] = gauge{
-			sent:     kept*g.sent + float64(rate)*span.Seconds(),
-			expected: kept*g.expected + float64(expected.Rate)*span.Seconds(),
-			watched:  kept*g.watched + min(span, elapsed).Seconds(),
-			at:       now,
+		g, spell := t.gauges[id], t.spells[id]
+		t.gauges[id] = g.add(math.Exp(-now.Sub(g.at).Seconds()/gaugeMemory.Seconds()), rate, expected.Rate, span, now)
+		if now.Sub(spell.at) > gaugeLifetime {
+			spell = gauge{}
 		}
+		t.spells[id] = spell.add(1, rate, expected.Rate, span, now)
 	}
 }
 
-// shortfall is the part of its rate that the link has lately not carried. It is rounded, since
-// each new value costs a forecast for every move.
+// add returns the gauge with one more report, beside which that part of the earlier ones is kept.
+func (g gauge) add(kept float64, rate, expected fleet.Rate, span time.Duration, now time.Time) gauge {
+	return gauge{
+		sent:     kept*g.sent + float64(rate)*span.Seconds(),
+		expected: kept*g.expected + float64(expected)*span.Seconds(),
+		watched:  kept*g.watched + min(span, now.Sub(g.at)).Seconds(),
+		at:       now,
+	}
+}
+
+// shortfall is the part of its rate that the link has lately not carried.
 func (g gauge) shortfall(now time.Time) float64 {
-	if g.watched < minGaugedTime.Seconds() || now.Sub(g.at) > gaugeLifetime || g.sent >= fullRateFraction*g.expected {
+	return g.shortfallIf(minGaugedTime, gaugeLifetime, now)
+}
+
+// shortfallIf is zero unless the gauge has watched for long enough, and lately enough. It is rounded,
+// since each new value costs a forecast for every move.
+func (g gauge) shortfallIf(watched, lifetime time.Duration, now time.Time) float64 {
+	if g.watched < watched.Seconds() || now.Sub(g.at) > lifetime || g.sent >= fullRateFraction*g.expected {
 		return 0
 	}
 	return 1 - max(math.Round(g.sent/g.expected/gaugeStep), 1)*gaugeStep
+}
+
+// AsLastMeasured returns a fleet whose links carry what they did in their last spell of moves. It
+// returns nil if each of them then carried its full rate.
+func (t *Tracker) AsLastMeasured(f plan.Fleet, now time.Time) (measured plan.Fleet) {
+	if len(t.spells) == 0 {
+		return nil
+	}
+	for name, h := range f { // any order
+		shortfall := func(in bool) plan.Shortfall {
+			return plan.Shortfall{
+				Link:   t.spells[linkID{name, false, in}].shortfallIf(minSpell, spellLifetime, now),
+				Uplink: t.spells[linkID{h.Rack, true, in}].shortfallIf(minSpell, spellLifetime, now),
+			}
+		}
+		in, out := shortfall(true), shortfall(false)
+		if in == (plan.Shortfall{}) && out == in {
+			continue
+		}
+		if measured == nil {
+			measured = maps.Clone(f)
+		}
+		measured[name] = new(*h)
+		measured[name].ShortIn, measured[name].ShortOut = in, out
+	}
+	return measured
 }
 
 // ShowRates sets the shortfalls of the fleet's links.

@@ -93,6 +93,10 @@ const (
 	minGaugedTime = 750 * time.Millisecond
 	gaugeLifetime = 30 * time.Second
 
+	// A link's last spell of moves bears on estimates if it was watched for minSpell, and for spellLifetime.
+	minSpell      = 3 * time.Second
+	spellLifetime = 24 * time.Hour
+
 	// A link that carries fullRateFraction of its rate counts as whole. Less is rounded to gaugeStep.
 	fullRateFraction = 0.8
 	gaugeStep        = 0.05

@@ -229,6 +229,7 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
+	j.widenEstimate(t)
 	a.showDisks(t)
 	if j.Pace > 0 {
 		j.Plan.RouteTime = durationpb.New(time.Duration(float64(time.Second) / j.Pace))

@@ -54,6 +54,14 @@ func (t *Task) PendingCheck() *ferryv1.Attempt {
 	return nil
 }
 
+// UncheckedMove names the attempt that has moved the VM, if its memory check is pending or will never report.
+func (t *Task) UncheckedMove() string {
+	if last := t.lastAttempt(); t.PendingCheck() != nil || last.GetMemoryCheck() == ferryv1.MemoryUnknown {
+		return last.Id
+	}
+	return ""
+}
+
 // DamagedLineage returns the lineage of the VM's copies if the task's move has missed a write, and
 // otherwise zero.
 func (t *Task) DamagedLineage() uint64 { return t.lastAttempt().GetLineage() }

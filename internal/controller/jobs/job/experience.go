@@ -5,13 +5,44 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // An estimate goes by the links' configured rates, and knows nothing of hosts that are short of
 // processors. Earlier jobs do. What they show puts a job at risk, and never refuses it: one slow
 // drain must not keep the next from being tried.
+
+// estimateAsLastMeasured plays the planned moves over links that carry what they last did. That changes
+// no plan and refuses no job, since the links may have been mended.
+func (t *Trial) estimateAsLastMeasured() {
+	if t.asLastMeasured == nil || len(t.Blockers) > 0 && !t.draft.Partial {
+		return
+	}
+	for _, end := range plan.Simulate(t.asLastMeasured, plan.Clone(slices.Concat(t.clones, t.wanted)))[len(t.clones):] {
+		if end < fleet.Forever {
+			t.slowEstimate = max(t.slowEstimate, end)
+		}
+	}
+}
+
+// widenEstimate gives a concluded draft the trial's slow estimate, if that is the longer by enough to matter.
+func (j *Job) widenEstimate(t *Trial) {
+	if float64(t.slowEstimate) < notablySlower*float64(t.Estimate) || t.slowEstimate == 0 {
+		return
+	}
+	slow := j.age(t.at.Add(t.slowEstimate))
+	j.Plan.BestEstimate, j.Plan.Estimate = j.Plan.Estimate, durationpb.New(slow)
+	if window := j.Order.WindowLength(); slow > window && j.risk == nil && !j.Ahead && !j.Partial {
+		j.risk = &ferryv1.Blocker{
+			Kind: string(plan.Deadline), Cure: "raise --deadline, unless the links have been mended since",
+			Reason: fmt.Sprintf("at the rates that their links last carried, the moves would take %v, and their window has only %v", slow.Round(100*time.Millisecond), window),
+		}
+	}
+}
 
 // An overrun is how long a job's moves really took.
 type overrun struct {
@@ -30,7 +61,7 @@ func ExperienceOf(newestFirst []*Job) (e Experience) {
 		if j.Outcome == "" || j.Ahead || len(j.Interventions) > 0 {
 			continue
 		}
-		if o := (overrun{j.ID(), j.Plan.GetEstimate().AsDuration(), j.busyTime(), j.hadFault()}); o.estimate > 0 && o.took > 0 {
+		if o := (overrun{j.ID(), j.Plan.PlannedTime(), j.busyTime(), j.hadFault()}); o.estimate > 0 && o.took > 0 {
 			if e = append(e, o); len(e) == jobsOfExperience {
 				break
 			}

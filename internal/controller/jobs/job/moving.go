@@ -290,9 +290,9 @@ func (s *State) revise(t *Task, a *attempt.Attempt, report trace.Report) {
 		t.To = ""
 	case report.Outcome == trace.Unknown:
 		return
-	case a.HasLastWord():
+	case a.HasLastWord() && !t.AwaitsItsSource() && s.view.VMs[t.VM.Name].State != ferryv1.Lost:
 		s.out.finish(t, TaskAborted, report.Reason)
-	default: // only the ledger says that the move has ended
+	default:
 		s.abort(t, report.Reason)
 	}
 	s.reviseOutcome(j)

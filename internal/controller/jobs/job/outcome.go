@@ -68,11 +68,8 @@ func (s *State) outcomeOfAbort(t *Task, reason string) (TaskState, string) {
 
 // needsSourcesWord reports whether "aborted" would claim something of the VM that only its host can know.
 func (t *Task) needsSourcesWord(vm VM) bool {
-	switch {
-	case t.Parent.Ahead:
+	if t.Parent.Ahead {
 		return false // a preparation's outcome is about its copies
-	case t.Attempt != nil && t.Attempt.HasLastWord():
-		return false // the source has just given it
 	}
 	return vm.Host == t.From && vm.State != ferryv1.Stopped // or else something else has dealt with the VM since
 }
@@ -98,13 +95,15 @@ func (s *State) giveUp(t *Task, state TaskState, reason string) {
 // confirmAborts asks the sources of a job's aborted tasks once more, and corrects the tasks by the
 // answers. It reports whether the job may end. The turn must have been shown all of the job's VMs.
 //
+// A move's own report is not enough, since the move may have been aborted because its VM has crashed.
 // The wait for an answer never outlasts the deadline. Any answer since the order was given then has to do.
 func (s *State) confirmAborts(j *Job, now time.Time) (done bool) {
 	if j.sourcesAskedAt.IsZero() {
 		j.sourcesAskedAt = now
 	}
 	since, mayWait := j.sourcesAskedAt, now.Sub(j.sourcesAskedAt) < confirmTimeout
-	if !now.Before(j.Due) {
+	isLate := !now.Before(j.Due)
+	if isLate {
 		since, mayWait = j.lastOrderedAt(), false
 	}
 	done = true
@@ -116,12 +115,12 @@ func (s *State) confirmAborts(j *Job, now time.Time) (done bool) {
 		switch state, reason := s.outcomeOfAbort(t, t.Reason); {
 		case state != TaskAborted:
 			s.out.finish(t, state, reason)
-		case !vm.HostAskedAt.Before(since):
+		case !vm.HostAskedAt.Before(since) && (vm.RunsOnHost || ferryv1.Runs(vm.State) || isLate):
 		case mayWait:
 			s.out.add(PollHost{t.From})
 			done = false
 		default:
-			s.out.finish(t, TaskUnknown, mayHaveDiedOn(t.From))
+			s.out.finish(t, TaskUnknown, notConfirmed)
 		}
 	}
 	return done

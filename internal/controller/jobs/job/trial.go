@@ -38,6 +38,9 @@ type Trial struct {
 	clones []*plan.Transfer // of booked, as they would be beside the new job; and then its rivals' future moves
 	outage outage
 
+	asLastMeasured plan.Fleet    // nil unless some link was slow when moves last used it
+	slowEstimate   time.Duration // for that fleet
+
 	stoppedWithDisks []string         // the stopped VMs that have local disks
 	copiesAhead      []diskqueue.Copy // of the running jobs' restarts
 	restartBytes     fleet.Bytes      // that the draft's restarts copy
@@ -65,6 +68,9 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	}
 	a.draft.excludeNewHosts(v)
 	t := &Trial{state: s, draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
+	if !a.draft.Scheduled() {
+		t.asLastMeasured = s.health.AsLastMeasured(v.Fleet, now)
+	}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
 	a.draft.Spent = a.draft.waited + max(now.Sub(a.draft.Opens), 0)
 	a.draft.UntilWindow = max(a.draft.Opens.Sub(now), 0)
@@ -240,6 +246,7 @@ func (t *Trial) Plan() {
 	t.checkPausesFitWindow()
 	t.Blockers = slices.Concat(t.unmovable, t.Blockers, t.restartsOutsideWindow(), t.findUnstartable())
 	t.planCopies()
+	t.estimateAsLastMeasured()
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
 	ours := func(m *plan.Transfer) bool { return t.draft.ByVM[m.VM.Name] != nil }

@@ -207,3 +207,6 @@ const (
 	delaysAveraged    = 32
 	longestUsualDelay = 500 * time.Millisecond
 )
+
+// notablySlower is by what factor the links' last rates must lengthen an estimate before it shows that. It is a guess.
+const notablySlower = 1.2

@@ -11,6 +11,40 @@ import (
 
 // This file keeps two parts of the control plane from being out of service at once.
 
+// noRack is how an operator says that no further rack holds a control machine.
+const noRack = "none"
+
+// placeControlPlane adds to a new order the racks that its control machines have named. It refuses to close
+// several racks at once if nobody has said where one of those machines stands, and its address does not tell.
+func placeControlPlane(order *ferryv1.RolloutOrder, v *View) error {
+	var operatorHasSaid bool
+	var unplaced, racks []string
+	inRacks := 0
+	for _, named := range order.ControlPlane {
+		addr, err := netip.ParseAddr(named)
+		switch rack := v.ControlRacks[addr]; {
+		case err != nil && named != noRack && len(v.hostsOf(named)) == 0:
+			return noSuchPlace(named)
+		case err != nil:
+			operatorHasSaid = true
+		case len(v.hostsOf(rack)) > 0 && rack != "" && v.host(v.placeOf(named)) == nil:
+			racks = append(racks, rack)
+			inRacks++
+		case v.placeOf(named) != named:
+			inRacks++
+		case rack == "":
+			unplaced = append(unplaced, named)
+		}
+	}
+	if order.AtOnce > 1 && !operatorHasSaid && len(unplaced) > 0 && len(unplaced)+inRacks > 1 {
+		return fmt.Errorf("the control machine %s has not named its rack, so two racks of the control plane could be closed at once\n"+
+			"  try: set `rack` in the settings of its daemons; or name each such rack with --control-plane, or give --control-plane %s", unplaced[0], noRack)
+	}
+	slices.Sort(racks)
+	order.ControlPlane = append(order.ControlPlane, slices.Compact(racks)...)
+	return nil
+}
+
 // HoldsControlPlane reports whether a store member, a controller or a reflector is known to be in the rack.
 func (s *State) HoldsControlPlane(name string, v *View) bool {
 	s.view = v

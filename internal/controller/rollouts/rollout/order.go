@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -57,10 +56,8 @@ func New(order *ferryv1.RolloutOrder, user string, v *View, now time.Time) (*Sta
 		Order: order, User: user, Started: timestamppb.New(now), Due: timestamppb.New(now.Add(deadline)),
 		Stage: ferryv1.Running, Reboots: order.ExpectsReboots(), Damaged: v.Damaged, Incarnation: v.Incarnation,
 	}
-	for _, place := range order.ControlPlane {
-		if _, err := netip.ParseAddr(place); err != nil && len(v.hostsOf(place)) == 0 {
-			return nil, noSuchPlace(place)
-		}
+	if err := placeControlPlane(order, v); err != nil {
+		return nil, err
 	}
 	for _, m := range v.Maintenances {
 		if strings.HasPrefix(cmp.Or(m.Job, m.Name), order.Id+".") {

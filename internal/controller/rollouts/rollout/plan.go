@@ -71,7 +71,7 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 	refusal := s.findRefusal(doable)
 	for _, rack := range doable {
 		if plans[rack] != nil {
-			rack.Estimate = durationpb.New(plans[rack].Estimate.AsDuration() + plans[rack].StoppedDiskTime.AsDuration())
+			rack.Estimate = durationpb.New(plans[rack].PlannedTime() + plans[rack].StoppedDiskTime.AsDuration())
 		}
 	}
 	s.forecast()
@@ -123,8 +123,8 @@ func (s *State) extrapolate(plan *ferryv1.Plan, sample, rack *ferryv1.RolloutRac
 	}
 	sampled, _ := s.view.memoryOf(sample)
 	used, _ := s.view.memoryOf(rack)
-	wire := min(plan.WireBound.AsDuration(), plan.Estimate.AsDuration())
-	return plan.Estimate.AsDuration() - wire + time.Duration(min(float64(wire)*float64(used)/float64(max(sampled, 1)), float64(longestDeadline)))
+	wire := min(plan.WireBound.AsDuration(), plan.PlannedTime())
+	return plan.PlannedTime() - wire + time.Duration(min(float64(wire)*float64(used)/float64(max(sampled, 1)), float64(longestDeadline)))
 }
 
 // planWaves numbers the racks as they would be taken if all took equally long. A wave's racks must

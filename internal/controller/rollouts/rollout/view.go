@@ -21,6 +21,9 @@ type View struct {
 	Intact      bool // the store is known to have begun again without a loss
 	Commands    recovery.Commands
 
+	// ControlRacks has the racks that control machines have named, by address. Only New needs it.
+	ControlRacks map[netip.Addr]string
+
 	Damaged []string       // the VMs that have failed a memory check, in order
 	Guests  func() []Guest // called only at a rollout's end
 
