@@ -20,7 +20,7 @@ Each guess tried to tell an old XML from a deliberate swap, and each left a narr
 | Where the record is | The ledger; **the host, with the verdict in the ledger** | `virsh start` must work while Ferry is down, so the host needs the record anyway. Only that host can compare its local bases by inode. Agents of 0.2.0 already obey `StaleImage`. |
 | Where the chain comes from | QEMU's monitor; the hook's input; **the status file** | The hook cannot call libvirt, and at `stopped` its input lacks detected bases and block jobs. A refused start also calls the hook at `stopped`, with the refused XML, but leaves no QEMU in the status. The input wins if the two differ, as with a full `/run`. |
 | A run whose end nobody saw | Always refuse; always believe the record; **believe it unless the definition has been written since** | The first refuses after every power cut. The second loses a snapshot that an old XML has hidden. libvirt rewrites the definition at each switch. |
-| Another file at the top image's path | Always refuse; **refuse unless it was written after the run had ended** | Compaction is ordinary work ([bug 1005](bugs/bug-1005-a-transient-domains-replaced-image.md)), and nothing can tell it from a restore in place. A file that was there before the end, or is older than the guest's last write, is refused. |
+| Another file at the top image's path | Always refuse; **refuse unless it was written after the run had ended** | Compaction is ordinary work ([bug 1005](bugs/bug-1005-a-transient-domains-replaced-image.md)), and nothing can tell it from a restore in place. A file from before the end is refused. The first version compared with the guest's last write, and so passed any file that was made while the guest was idle. |
 | Emptiness | `qemu-img map`; **reading the qcow2 tables** | It takes 30 lines, and root runs no other program on a tenant's image. |
 | A shared base whose time stamp differs ([bug 1219](bugs/bug-1219-a-touched-base.md)) | QEMU's lock; a whole digest; **the inode, the size and a 4 MiB sample** | NFS hides read locks. A whole digest has every host read every base after each touch. |
 

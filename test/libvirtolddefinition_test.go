@@ -117,3 +117,23 @@ func TestATouchedBaseIsStillTheSameFile(t *testing.T) {
 	l.expect(0, "host evacuate r0h0 --fenced")
 	there.awaitTicks("db")
 }
+
+// An agent of 0.2.0 kept no record of images.
+func TestAnUpgradedAgentRecordsTheImagesOfItsDomains(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adoptOther("running", diskXML(l.image("running.raw", 'A'), "raw", "vda", ""))
+	here.adoptOther("stopped", diskXML(l.image("stopped.raw", 'A'), "raw", "vda", ""))
+	l.expect(0, "vm stop stopped --force")
+	here.kill(here.pids(l.bin, keeperProgram)...)
+	const records = "/etc/libvirt/ferry-adopted/*.images"
+	here.sh("rm %s", records)
+	here.startAgent()
+	l.eventually("both domains have a record", func() bool { return here.succeeds("test $(ls %s | wc -l) = 2", records) })
+
+	for _, name := range []string{"running", "stopped"} {
+		here.sh("virsh dumpxml %s --inactive | sed s,%[1]s.raw,other.raw, | virsh define /dev/stdin", name)
+	}
+	l.image("other.raw", 'B')
+	l.expect(3, "vm reboot running --force", "running.raw")
+	l.expect(3, "vm start stopped", "stopped.raw")
+}

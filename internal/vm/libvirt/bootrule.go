@@ -1,7 +1,6 @@
 package libvirt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -18,13 +17,15 @@ import (
 // domain that runs, it also counts the writes that are still to come.
 func (r Recorder) CheckBoot(domain Marker, definition string) error {
 	next, err := Parse(definition)
-	if err := cmp.Or(err, r.Note(domain)); err != nil {
-		return fmt.Errorf("cannot tell which images the guest wrote last: %w", err)
-	}
-	last, _, err := r.load(domain.UUID)
-	switch {
-	case last == nil:
+	if err != nil {
 		return err
+	}
+	last, err := r.note(domain, nil) // a drive that is too full for the record keeps no domain off
+	switch {
+	case last == nil && err != nil:
+		return fmt.Errorf("cannot tell which images the guest wrote last: %w", err)
+	case last == nil:
+		return nil
 	case last.Doubt == endedInPivot:
 		return errors.New("the domain ended in the pivot of a block job, so either image may have the guest's last writes")
 	case last.Doubt == endedUnseen:
@@ -107,7 +108,7 @@ func (b boot) continues(d bootDisk, was lastDisk) bool {
 // latest lists the images of a disk that have all its writes: the top one, and any below it while those above add nothing.
 func (b boot) latest(was lastDisk) []lastImage {
 	n := 1
-	for b.Ended && n < len(was.Images) && b.addsNothing(was.Images[n-1], was.Images[n]) {
+	for b.hasEnded() && n < len(was.Images) && b.addsNothing(was.Images[n-1], was.Images[n]) {
 		n++
 	}
 	return was.Images[:n]
@@ -166,7 +167,8 @@ func (b boot) checkFiles(d bootDisk, was lastDisk) error {
 // the same as writing it in place, which nothing can tell from maintenance.
 func (b boot) checkFile(path string, image lastImage, isTop bool) error {
 	now, err := b.sight(path)
-	isRewritten := isTop && image.Modified != 0 && now.modified >= image.Modified
+	isNew := now.modified > b.Ended.UnixNano() && (now.id.Born == 0 || now.id.Born > b.Ended.UnixNano())
+	isRewritten := isTop && image.Modified != 0 && isNew // so the true file was still there at the end
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return nil

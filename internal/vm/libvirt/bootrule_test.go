@@ -45,6 +45,8 @@ func TestABootHasTheImagesThatQEMUWroteLast(t *testing.T) {
 		"an overlay that has zeros":      {create + "top new; qemu-io -c 'write -qz 0 64k' new", "vda=new vdb=data", older},
 		"a copy":                         {"cp data new", "vda=top vdb=new", older},
 		"an older file at the same path": {"mv backup data", same, another},
+		"a file from before the end":     {"mv recent data", same, another},
+		"a copy that has the old time":   {"cp -p data new; mv new data", same, another},
 		"another base":                   {"cp base new; mv new base", same, another},
 		"a chain that skips a base":      {"", "vda=top,base vdb=data", "leaves"},
 	} {
@@ -57,7 +59,7 @@ func TestABootHasTheImagesThatQEMUWroteLast(t *testing.T) {
 				}
 			}
 			sh("qemu-img create -q -f qcow2 base 1M;" + create + "$PWD/base mid;" + write + "mid;" + create + "$PWD/mid top;" + write + "top\n" +
-				"truncate -s 1M data backup; touch -d @1000 backup; touch -d @2000 base mid top data; mkdir qemu")
+				"truncate -s 1M data backup recent; touch -d @1000 backup; touch -d @2000 base mid top data; mkdir qemu")
 			db := Marker{Name: "db", UUID: "0d5c2b04-6f4e-4a53-9d6b-000000000001"}
 			definition := func(disks string) (text string) {
 				for drive := range strings.FieldsSeq(disks) {
@@ -80,7 +82,7 @@ func TestABootHasTheImagesThatQEMUWroteLast(t *testing.T) {
 			must.Do(t, r.NoteEnd(db, ran))
 			must.Do(t, os.Remove(r.statusPath(db.Name)))
 
-			sh(test.work)
+			sh("sleep 0.02\n" + test.work) // files have a coarser clock
 			if err := r.CheckBoot(db, definition(test.disks)); (err == nil) != (test.refusal == "") || !strings.Contains(fmt.Sprint(err), test.refusal) {
 				t.Errorf("the rule says %v, and should say %q", err, test.refusal)
 			}

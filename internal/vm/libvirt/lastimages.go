@@ -32,10 +32,12 @@ type lastImages struct {
 	Run     string     `json:"run,omitzero"`
 	User    User       `json:"user"`
 	Disks   []lastDisk `json:"disks"`
-	Edition Edition    `json:"edition,omitzero"` // of the definition, before Disks were read
-	Ended   bool       `json:"ended,omitzero"`
+	Edition Edition    `json:"edition,omitzero"`  // of the definition, before Disks were read
+	Ended   time.Time  `json:"ended_at,omitzero"` // or when Ferry learned of that
 	Doubt   doubt      `json:"doubt,omitzero"`
 }
+
+func (l *lastImages) hasEnded() bool { return !l.Ended.IsZero() }
 
 // A doubt says why the guest may have gone on to images that the record lacks.
 type doubt string
@@ -77,11 +79,8 @@ type Recorder struct {
 
 func (r Recorder) path(id string) string { return r.Adoptions.adopted.path(id + imagesSuffix) }
 
-// load returns nil unless the domain is adopted and has a record.
+// load returns nil if the domain has no record.
 func (r Recorder) load(id string) (last *lastImages, text []byte, err error) {
-	if _, adopted := r.Adoptions.adopted.Read(id); !adopted {
-		return nil, nil, nil
-	}
 	if text, err = os.ReadFile(r.path(id)); errors.Is(err, os.ErrNotExist) {
 		return nil, nil, nil
 	}
@@ -93,22 +92,25 @@ func (r Recorder) load(id string) (last *lastImages, text []byte, err error) {
 
 // update replaces an adopted domain's record with what next makes of it, unless that is nil. It
 // holds no lock meanwhile, since next may wait for storage, and calls it again if the record has changed.
-func (r Recorder) update(id string, next func(old *lastImages) (*lastImages, error)) error {
+// It returns the true record even if it fails to write that.
+func (r Recorder) update(id string, next func(old *lastImages) (*lastImages, error)) (*lastImages, error) {
 	for {
-		if _, adopted := r.Adoptions.adopted.Read(id); !adopted {
-			return nil
+		if _, adopted := r.Adoptions.Find(id); !adopted {
+			return nil, nil
 		}
 		old, before, errOld := r.load(id) // a run replaces a record that cannot be read
 		record, err := next(old)
-		if record == nil || err != nil {
-			return cmp.Or(err, errOld)
+		if err != nil {
+			return nil, err
+		} else if record == nil {
+			return old, errOld
 		}
 		after, _ := json.Marshal(record) // of plain fields, so it cannot fail
 		if bytes.Equal(before, after) {
-			return nil
+			return record, nil
 		}
 		if swapped, err := r.swap(id, before, after); swapped || err != nil {
-			return err
+			return record, err
 		}
 	}
 }
@@ -164,18 +166,21 @@ func (r Recorder) readRun(domain Marker) (*run, error) {
 }
 
 // Note brings a domain's record up to date. It asks storage only about an image that is new.
-func (r Recorder) Note(domain Marker) error { return r.note(domain, nil) }
+func (r Recorder) Note(domain Marker) error {
+	_, err := r.note(domain, nil)
+	return err
+}
 
 // NoteEnd is Note for the hook, when QEMU has ended or has failed to start. final is the hook's input.
 func (r Recorder) NoteEnd(domain Marker, final string) error {
 	definition, err := Parse(final)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = r.note(domain, definition)
 	}
-	return r.note(domain, definition)
+	return err
 }
 
-func (r Recorder) note(domain Marker, final *Definition) error {
+func (r Recorder) note(domain Marker, final *Definition) (*lastImages, error) {
 	return r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
 		edition := EditionOf(domain.Name)
 		n, err := r.readRun(domain)
@@ -186,20 +191,20 @@ func (r Recorder) note(domain Marker, final *Definition) error {
 			return r.endUnseen(domain, old, edition), nil
 		case old == nil || old.Run != n.name():
 			old = &lastImages{}
-		case old.Ended:
+		case old.hasEnded():
 			return nil, nil
 		}
-		now := &lastImages{Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition, Ended: final != nil}
-		drives := n.Domain.Devices.Disks
-		if now.Ended && slices.ContainsFunc(drives, isPivoting) {
-			now.Doubt = endedInPivot
-		}
-		if now.Ended && !slices.Equal(r.tops(drives), r.tops(final.xml.Devices.Disks)) {
-			drives = final.xml.Devices.Disks // the daemon has failed to save its status
-		}
-		identifier := newIdentifier(now.User, old)
-		if !now.Ended {
+		now := &lastImages{Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition}
+		drives, identifier := n.Domain.Devices.Disks, newIdentifier(now.User, old)
+		if final == nil {
 			identifier.run = n
+		} else {
+			if now.Ended = time.Now(); slices.ContainsFunc(drives, isPivoting) {
+				now.Doubt = endedInPivot
+			}
+			if !slices.Equal(r.tops(drives), r.tops(final.xml.Devices.Disks)) {
+				drives = final.xml.Devices.Disks // the daemon has failed to save its status
+			}
 		}
 		now.Disks = identifier.disks(drives, func(drive libvirtxml.DomainDisk) []layer {
 			layers, _ := r.Daemon.namedLayers(drive)
@@ -212,11 +217,11 @@ func (r Recorder) note(domain Marker, final *Definition) error {
 // endUnseen closes the record of a run whose end no hook has seen, as after a power cut. Each switch
 // of images rewrites the definition, so the record is right if that is as it was.
 func (r Recorder) endUnseen(domain Marker, last *lastImages, now Edition) *lastImages {
-	if last == nil || last.Ended {
+	if last == nil || last.hasEnded() {
 		return nil
 	}
 	_, moving := r.Markers.Read(domain.UUID) // a move writes the definition too, and lets no switch begin
-	if last.Ended = true; last.Edition != now && !moving {
+	if last.Ended = time.Now(); last.Edition != now && !moving {
 		last.Doubt = endedUnseen
 	}
 	return last
@@ -260,15 +265,16 @@ func (r Recorder) Keep(ctx context.Context, domain Marker) {
 
 // Assume gives a shut-off domain that has no record one of its definition's images.
 func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
-	return r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
+	_, err := r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
 		if old != nil {
 			return nil, nil
 		}
 		disks := newIdentifier(user, &lastImages{}).disks(d.xml.Devices.Disks, func(drive libvirtxml.DomainDisk) []layer {
 			return r.layersAtBoot(user, drive)
 		})
-		return &lastImages{User: user, Disks: disks, Ended: true}, nil
+		return &lastImages{User: user, Disks: disks, Ended: time.Now()}, nil
 	})
+	return err
 }
 
 // Forget drops a domain's record, because the domain has run elsewhere since, or is to have a new
