@@ -6,6 +6,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -274,6 +276,10 @@ func (h *history) awaitSave() {
 	h.eventually("the ledger has the definition", func() bool {
 		p := h.saved()
 		isProven := p.Log.Mark != "" && h.here.succeeds("grep -E 'bdrv_open_common|job_complete' %s | tail -n 1 | grep %s", p.Log.Path, p.Log.Mark)
+		for _, f := range p.Files { // a commit writes its base
+			base, err := os.Stat(filepath.Join(h.behind, filepath.Base(f.Path)))
+			isProven = isProven && err == nil && (!f.ReadOnly || f.Modified == base.ModTime().UnixNano())
+		}
 		flags := map[bool]string{false: "--inactive"}[h.transient]
 		return isProven && strings.TrimSpace(p.Definition) == h.here.sh("virsh dumpxml db --migratable --security-info %s", flags)
 	})

@@ -137,3 +137,17 @@ func TestAnUpgradedAgentRecordsTheImagesOfItsDomains(t *testing.T) {
 	l.expect(3, "vm reboot running --force", "running.raw")
 	l.expect(3, "vm start stopped", "stopped.raw")
 }
+
+// The job has written the base since the definition was saved, but has not pivoted.
+func TestADomainIsEvacuatedInTheMiddleOfACommit(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	base := l.image("db.raw", 'A')
+	here.adopt(diskXML(base, "raw", "vda", ""))
+	here.sh("virsh snapshot-create-as db top --disk-only --no-metadata; virsh blockcommit db vda --active --wait; virsh autostart db")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart.Always && p.Log.Mark != "" })
+	here.kill(here.pids(l.bin)...)
+	here.sh("sum=$(cksum <%s); while [ \"$sum\" = \"$(cksum <%[1]s)\" ]; do sleep 0.1; done", base)
+	here.powerOff()
+	l.expect(0, "host evacuate r0h0 --fenced")
+	there.sh("virsh domblklist db | grep db.top")
+}

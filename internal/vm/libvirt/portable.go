@@ -134,7 +134,29 @@ func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portabl
 		about.Obstacle = obstacle.Error()
 		_, err = c.DomainIsActive(domain) // a daemon that has gone is no obstacle of the domain's
 	}
+	if err == nil && active != 0 {
+		err = c.allowForCommits(domain, p.Files)
+	}
 	return p, about, err
+}
+
+// allowForCommits lists as writable each shared base into which a block job is committing the guest's
+// writes. Until the pivot, the overlay has those too, so the changing base shows the guest nothing new.
+func (c *Conn) allowForCommits(domain virt.Domain, files []File) error {
+	running, err := c.Definition(domain)
+	if err != nil {
+		return err
+	}
+	for _, drive := range running.xml.Devices.Disks {
+		if drive.Mirror == nil || drive.Mirror.Job != "active-commit" {
+			continue
+		}
+		base := c.daemon.layerOf(drive.Mirror.Source, "").Path
+		if i := slices.IndexFunc(files, func(f File) bool { return f.Path == base && f.Sample != "" }); i >= 0 {
+			files[i] = File{Path: base, Inode: files[i].Inode}
+		}
+	}
+	return nil
 }
 
 func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
