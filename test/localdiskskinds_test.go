@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -45,13 +45,43 @@ func TestALocalDiskOfTheNextBootMovesWithItsRunningDomain(t *testing.T) {
 	here.adopt(diskXML(l.localImage(here), "raw", "vda", ""))
 	next := libvirt.ImagesDir + "/next.raw"
 	here.sh("head -c 1M /dev/urandom >%[1]s; virsh attach-disk db %[1]s vdb --config", next)
-	bug := knownbug.Expect(t, 861, "next.raw")
-	defer bug.End()
-	if r := l.try("move", "db", "--to", "r1h0", "--deadline", "2m"); r.code != 0 {
-		bug.Error(r)
-	} else if !there.succeeds("test -e %s", next) {
-		t.Error("the domain has moved without its disk")
+	written := make(chan string, 1)
+	l.at(trace.Pausing, func() {
+		written <- here.sh("echo late | dd of=%[1]s conv=notrunc status=none; md5sum %[1]s", next)
+	})
+	l.expect(0, "move db --to r1h0 --deadline 2m")
+	if got, want := there.sh("md5sum %s", next), <-written; got != want {
+		t.Errorf("the disk has arrived as %s, want %s", got, want)
 	}
+	l.eventually("the source cannot boot its copy", func() bool { return !here.succeeds("test -e %s", next) })
+	l.expect(0, "vm reboot db --force")
+	there.sh("virsh domblklist db | grep next.raw")
+}
+
+// Bug 861. The domain's other disk is shared.
+func TestADiskOfTheNextBootStaysWithAnybodyElseWhoUsesIt(t *testing.T) {
+	const next, other = libvirt.ImagesDir + "/next.raw", libvirt.ImagesDir + "/other.raw"
+	l, here, there := newLabWithDrives(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	here.sh("head -c 1M /dev/urandom | tee %[2]s >%[1]s; virsh attach-disk db %[1]s vdb --config; virsh attach-disk db %[2]s vdc --config", next, other)
+	sum := here.sh("md5sum %s", next)
+
+	l.ferry("drain", here.name, "--prepare")
+	idle := strings.TrimSpace(here.sh("sleep 600 3>>%s >/dev/null 2>&1 & echo $!", next))
+	if r := l.try("drain", here.name, "--deadline", "15s"); r.code == 0 {
+		t.Fatal("the disk has left a program that has it open:", r)
+	}
+	here.sh("kill %s; test -e %s", idle, next)
+	l.ferry("undrain", here.name)
+
+	l.ferry("drain", here.name, "--prepare")
+	here.sh("virsh detach-disk db vdc --config; virsh define /dev/stdin <<'END'\n%s\nEND", domainXML("web", diskXML(other, "raw", "vda", "")))
+	l.expect(0, "drain "+here.name+" --deadline 2m")
+	if got := there.sh("md5sum %s", next); got != sum {
+		t.Errorf("the disk has arrived as %s, want %s", got, sum)
+	}
+	l.eventually("the source cannot boot its copy", func() bool { return !here.succeeds("test -e %s", next) })
+	here.sh("test -e %s", other)
 }
 
 // Bug 862.

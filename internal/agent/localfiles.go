@@ -53,7 +53,8 @@ func (l localFiles) ofDomain(ctx context.Context, vm fleet.Spec) (localdisk.Set,
 	files, shutOff, err := l.domains.RunningFiles(ctx, vm)
 	for i, f := range files {
 		err = errors.Join(err, set.Add(f.Path, f.ReadOnly))
-		if set.Files[i].Qcow2 = f.Qcow2; f.OtherFormat != "" {
+		set.Files[i].Qcow2, set.Files[i].Closed = f.Qcow2, f.Closed && !f.ReadOnly
+		if f.OtherFormat != "" {
 			set.Obstacle = fmt.Sprintf("%s has the format %s, and Ferry can copy only raw and qcow2 images while their domain runs; convert it with `virsh blockcopy`, or shut the domain off", f.Path, f.OtherFormat)
 		}
 	}

@@ -404,7 +404,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 853: a restart of the store holds up local disks while any host is away](bug-853-a-restart-holds-up-local-disks.md) | Fixed in part. |
 | [Bug 854: a move drops the comments in a domain's metadata](bug-854-comments-in-metadata.md) | Fixed. |
 | [Bug 860: a local disk that is a pool's volume cannot move](bug-860-a-pools-volume.md) | Fixed. |
-| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Open. Its fix was undone. |
+| [Bug 861: a local disk that only the next boot has keeps a domain from moving](bug-861-a-disk-of-the-next-boot.md) | Fixed. |
 | [Bug 862: a base that is named by `..` behind a link is looked for in the wrong place](bug-862-dots-behind-a-link.md) | Fixed. |
 | [Bug 863: a drain does not name a stopped transient domain whose local disk stays](bug-863-an-unnamed-transient-domain.md) | Fixed. |
 | [Bug 864: a drain leaves a stopped guest that has a local disk and a large MTU](bug-864-a-stopped-guest-with-a-large-mtu.md) | Fixed. |

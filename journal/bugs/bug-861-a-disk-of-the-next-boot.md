@@ -1,6 +1,6 @@
 # Bug 861: a local disk that only the next boot has keeps a domain from moving
 
-Open. It was a lead of an independent review of local disks. A fix was made, lost data, and was undone.
+Fixed. It was a lead of an independent review of local disks. A first fix lost data, and was undone.
 
 **How it shows.** After `virsh attach-disk --config`, a running domain is refused.
 
@@ -11,7 +11,12 @@ Open. It was a lead of an independent review of local disks. A fix was made, los
 - The disk was detached after a preparation, and given to another domain. The drain still took it, and the return deleted it.
 - An idle program had the disk open. Its later writes went to the spare.
 
-**The second try** listed these disks again under libvirt's job. Before the pause it locked each, and checked by a lease that nobody had it open. The review's cases then passed, once each.
-It was left out, because nobody had reviewed it, and the bug is only a refusal.
+**The fix** is the first try with these guards:
 
-**Test.** `TestALocalDiskOfTheNextBootMovesWithItsRunningDomain` is marked.
+- Under libvirt's job, the source lists these disks again. If the list has changed, the attempt aborts, and the next one goes by the new list.
+- As the move begins, and again before the pause, no other VM, domain or overlay may use such a disk.
+- From then on it is locked as QEMU would lock it. Each round, and so the pause too, checks by a lease that no program has it open.
+
+**What is left.** The file keeps its name until the move has settled, as a running disk does. A program that takes no lock, and opens it after the pause's last round, writes to the spare.
+
+**Tests.** `TestALocalDiskOfTheNextBootMovesWithItsRunningDomain` was marked, and now also writes the disk just before the pause. `TestADiskOfTheNextBootStaysWithAnybodyElseWhoUsesIt` has both of the review's cases.

@@ -82,6 +82,9 @@ type File struct {
 	// hidden, overwritten or deleted.
 	ReadOnly bool `json:"read_only,omitzero"`
 
+	// Closed is true of a running domain's disk that only its next boot has. No Log covers it, so it must not change.
+	Closed bool `json:"closed,omitzero"`
+
 	// Ends is a digest of a read-only file's first and last bytes, with which a dry run tells most images apart.
 	Ends string `json:"ends,omitzero"`
 

@@ -24,7 +24,9 @@ import (
 // of calls is Copy, Follow, any number of Flush, Leave, one more Flush in each pause, and End.
 type Outgoing struct {
 	*copier
-	set Set
+	set             Set
+	atFirst         []os.FileInfo // of each file
+	hasLockedClosed bool          // see lockClosedFiles
 
 	mu         sync.Mutex // held for a pass
 	takeWrites Log
@@ -61,6 +63,12 @@ func (h *Host) Begin(ctx context.Context, set Set, order Order, firstEpoch uint6
 	files, err := h.openRunning(&set)
 	o := &Outgoing{copier: h.newCopier(h.ctx, set.VM, files, order), set: set, askedAt: time.Now()}
 	defer context.AfterFunc(ctx, func() { o.end(context.Cause(ctx)) })()
+	if err == nil {
+		o.atFirst, err = statEach(files)
+	}
+	if err == nil {
+		err = o.checkClosedFilesAreUnused()
+	}
 	needed := false
 	if err == nil {
 		needed, err = o.offer(firstEpoch)
@@ -192,7 +200,9 @@ func (o *Outgoing) pagesOf(file int) (span memory.Span) {
 // Paths lists the files that the VM writes, in the order of a Log.
 func (o *Outgoing) Paths() (paths []string) {
 	for _, f := range o.set.writable() {
-		paths = append(paths, f.Path)
+		if !f.Closed {
+			paths = append(paths, f.Path)
+		}
 	}
 	return paths
 }
@@ -216,7 +226,7 @@ func (o *Outgoing) Flush(ctx context.Context, paced bool) error {
 func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 	const blockPages = disk.LogBlockSize / fleet.PageSize
 	written, err := o.takeWrites()
-	if err != nil {
+	if err := cmp.Or(err, o.checkClosedFiles()); err != nil {
 		return nil, err
 	}
 	for file, blocks := range written {
@@ -237,7 +247,7 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 // paused, and again before a later pause. It first has the destination check its files and write its
 // label once more, because a round without writes would not notice a change or a stalled drive there.
 func (o *Outgoing) Leave(ctx context.Context) error {
-	if err := o.during(ctx, o.set.checkAccessUnchanged, func() error { return o.askWithDigest(message{Step: flushStep, Leaving: true}) }); err != nil {
+	if err := o.during(ctx, o.set.checkAccessUnchanged, o.lockClosedFiles, func() error { return o.askWithDigest(message{Step: flushStep, Leaving: true}) }); err != nil {
 		return err
 	}
 	_, err := o.host.relabel(o.set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {

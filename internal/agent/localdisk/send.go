@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -119,18 +117,15 @@ func (h *Host) openToSend(set Set) (files []openFile, err error) {
 	return files, nil
 }
 
-func statAll(files []openFile) (all []os.FileInfo, err error) {
-	for _, f := range files {
-		status, err := f.Stat()
-		if err != nil {
-			return nil, err
+// statAll fails if a file no longer has the size with which it was offered.
+func statAll(files []openFile) ([]os.FileInfo, error) {
+	all, err := statEach(files)
+	for i, status := range all {
+		if status.Size() != int64(files[i].Size) {
+			return nil, files[i].changed()
 		}
-		if status.Size() != int64(f.Size) {
-			return nil, f.changed()
-		}
-		all = append(all, status)
 	}
-	return all, nil
+	return all, err
 }
 
 func (f File) changed() error { return fmt.Errorf("%s has changed since its move began", f.Path) }
@@ -142,10 +137,8 @@ func (f openFile) hideUnchanged(before os.FileInfo) error {
 	if err := rename(f.Path, f.hiddenPath()); err != nil {
 		return err
 	}
-	for _, lease := range []int{unix.F_WRLCK, unix.F_UNLCK} {
-		if _, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, lease); err != nil {
-			return fmt.Errorf("another program has %s open: %w", f.Path, err)
-		}
+	if err := f.checkNobodyElseHasOpen(); err != nil {
+		return err
 	}
 	now, err := os.Lstat(f.hiddenPath())
 	if err == nil && !IsUnchanged(before, now) {

@@ -79,7 +79,9 @@ func (m *Outbound) copyLocalFiles() error {
 	set, err := m.host.LocalFiles(m.copying, m.vm)
 	m.localImages = map[string]os.FileInfo{}
 	for _, f := range set.Files {
-		if !f.ReadOnly {
+		if f.Closed {
+			m.closedDisks = append(m.closedDisks, f.Path)
+		} else if !f.ReadOnly {
 			m.localDisks = append(m.localDisks, f.Path)
 		} else if status, err := os.Stat(f.Path); err == nil { // or else the copy fails too
 			m.localImages[filepath.Clean(f.Path)] = status
@@ -285,9 +287,31 @@ func (m *Outbound) expectMigration(g *migration) error {
 	if m.files == nil {
 		return nil
 	}
+	if err := m.checkKeepsClosedDisks(); err != nil {
+		return err
+	}
 	m.files.allowSeal = g.AllowSeal
 	m.files.resumeRounds()
 	return m.blameForFiles(m.files.round(true))
+}
+
+// checkKeepsClosedDisks fails unless the disks that the move has copied for the domain's next boot
+// are still that boot's, and no other domain's.
+func (m *Outbound) checkKeepsClosedDisks() error {
+	if len(m.closedDisks) == 0 {
+		return nil
+	}
+	set, err := m.host.LocalFiles(m.copying, m.vm)
+	var now []string
+	for _, f := range set.Files {
+		if f.Closed {
+			now = append(now, f.Path)
+		}
+	}
+	if err == nil && !slices.Equal(now, m.closedDisks) {
+		return fmt.Errorf("the local disks of the next boot of %s were changed during its move", m.spec.Name)
+	}
+	return err
 }
 
 // isNewImage reports whether a local, read-only image has been attached or written since the move

@@ -49,6 +49,7 @@ type Outbound struct {
 	diskWire    fleet.Bytes            // what stats.DiskSent took on the wire
 	files       *localFiles            // nil unless the VM's disk is copied
 	localDisks  []string               // the paths of those that the VM writes
+	closedDisks []string               // those that only the next boot has
 	localImages map[string]os.FileInfo // its read-only ones, as they were before their copy
 	progress    progress
 	profiler    profiler

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
@@ -30,21 +31,30 @@ type LocalFile struct {
 
 	// OtherFormat is that of a disk whose writes no WriteLog can follow.
 	OtherFormat string `json:",omitzero"`
+
+	// Closed means that only the domain's next boot has the file.
+	Closed bool `json:",omitzero"`
 }
 
-// RunningFiles lists the local files of a running domain, the writable ones first. If it writes one and is
-// persistent, it also returns how the domain would be defined once it is shut off.
+// RunningFiles lists the local files of a running domain: those that it writes, those that only its next boot
+// will write, and the read-only ones. If it is persistent and has a local disk, RunningFiles also returns
+// how the domain would be defined once it is shut off.
 func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []LocalFile, s *ShutOff, err error) {
 	d, err := c.Definition(domain)
 	if err != nil {
 		return nil, nil, err
 	}
-	files, err := c.pathsOf(d)
-	writable, readOnly := divide(slices.DeleteFunc(files, func(f File) bool { return !d.isLocal(f) }))
-	files = append(writable, readOnly...)
+	open, err := c.pathsOf(d)
+	if err != nil {
+		return nil, nil, err
+	}
+	open = slices.DeleteFunc(open, func(f File) bool { return !d.isLocal(f) })
+	closed, err := c.closedFiles(domain, d, open)
+	writable, readOnly := divide(slices.Concat(open, closed))
+	files := append(writable, readOnly...)
 	for _, f := range files {
 		format := c.formatOf(d, f.Path)
-		file := LocalFile{Path: filepath.Clean(f.Path), ReadOnly: f.ReadOnly, Qcow2: format == "qcow2"}
+		file := LocalFile{Path: filepath.Clean(f.Path), ReadOnly: f.ReadOnly, Qcow2: format == "qcow2", Closed: slices.Contains(closed, f)}
 		if !guestfile.IsSame(file.Path, f.Path) { // it has ".." after a link, for which its copy is refused
 			file.Path = f.Path
 		}
@@ -64,6 +74,34 @@ func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []Local
 	}
 	described, err := c.describeDefinition(domain, agent, files)
 	return local, &described, err
+}
+
+// closedFiles lists the local disks that an edit has added to a running domain's next boot, with their local
+// bases. It leaves out a disk that is optional, broken, or also a base or open by another name.
+// The destination judges those.
+func (c *Conn) closedFiles(domain virt.Domain, running *Definition, open []File) (closed []File, err error) {
+	text, errText := c.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
+	next, err := Parse(text)
+	if err := cmp.Or(errText, err); err != nil {
+		return nil, err
+	}
+	isLeftOut := func(f File) bool {
+		return !next.isLocal(f) || slices.ContainsFunc(slices.Concat(open, closed), func(listed File) bool { return guestfile.IsSame(listed.Path, f.Path) })
+	}
+	for _, drive := range next.xml.Devices.Disks {
+		path, _ := c.pathOf(drive.Source) // which is then empty, and so not local
+		if drive.ReadOnly != nil || c.formatOf(running, path) != "" || isLeftOut(File{Path: path}) || drive.Source.StartupPolicy == "optional" {
+			continue
+		}
+		if all, _ := c.imagesOf(next); slices.Contains(all, File{Path: path, ReadOnly: true}) { // as far as they can be read
+			continue
+		}
+		alone := &Definition{libvirtxml.Domain{Devices: &libvirtxml.DomainDeviceList{Disks: []libvirtxml.DomainDisk{drive}}}}
+		if chain, err := c.imagesOf(alone); err == nil {
+			closed = append(closed, slices.DeleteFunc(chain, isLeftOut)...)
+		}
+	}
+	return closed, nil
 }
 
 // formatOf is empty for a file that is not the top of a disk.
