@@ -15,4 +15,4 @@ A VM without local disks blocks nothing, since `ferry vm start` chooses its host
 
 Leaving the VM on its host was considered. That holds up no maintenance, but nobody could then start the VM until its end, and its only disk would stay on a host that may be failing.
 
-**Tests.** `TestADrainTiesNoStoppedVMToAHostThatCannotStartIt`, `TestAStoppedVMGoesWhereItCouldStart`, and `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation`, which was the marked test.
+**Tests.** `TestADrainIsRefusedOnlyForAStoppedVMThatWouldGoWhereItCannotStart`, `TestADrainTiesNoStoppedVMToAHostThatCannotStartIt`, `TestAStoppedVMGoesWhereItCouldStart`, and `TestAStoppedVMStartsOnASoundHostIfItsOwnIsOnProbation`, which was the marked test.

@@ -267,6 +267,8 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 			r.profile(pending, step.Tasks, true)
 		case job.CheckHosts:
 			r.checkHosts(pending, step)
+		case job.TryStopped:
+			r.tryStoppedDisks(draft, step.Stopped)
 		case job.WaitForHosts:
 			wait.For(r.term, tick)
 		}

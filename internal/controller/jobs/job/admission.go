@@ -34,7 +34,8 @@ type Admission struct {
 	// Experience may be set before the first trial.
 	Experience Experience
 
-	liveOptions map[*Task]liveOption
+	liveOptions     map[*Task]liveOption
+	hasTriedStopped bool
 
 	profileRounds int // how often the hosts have given new profiles
 	roomRounds    int // how often a plan has added extra moves
@@ -48,9 +49,10 @@ func NewAdmission(draft *Job) *Admission {
 
 // A Step is what the caller has to do next.
 type Step struct {
-	Kind   StepKind
-	Tasks  []*Task // those to ask about
-	Offers []Offer // for CheckHosts
+	Kind    StepKind
+	Tasks   []*Task  // those to ask about
+	Offers  []Offer  // for CheckHosts
+	Stopped []string // the VMs for TryStopped
 }
 
 // An Offer is a VM, and a host that is to say whether it can run that.
@@ -75,6 +77,9 @@ const (
 	CheckHosts
 	// WaitForHosts means that the job is blocked only because hosts do not answer.
 	WaitForHosts
+	// TryStopped means that some stopped VMs block the job, unless they would stay anyway. Make their
+	// Job.OffersToTry, as a dry run has done already.
+	TryStopped
 )
 
 // Next says what to do about a trial that has been planned.
@@ -93,7 +98,7 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	}
 	if unchecked := a.withUncheckedHosts(t.view); len(unchecked) > 0 && (a.offerRounds < minOfferRounds || !outOfTime) {
 		a.offerRounds++
-		return Step{CheckHosts, unchecked, a.offers(unchecked, t.view)}
+		return Step{Kind: CheckHosts, Tasks: unchecked, Offers: a.offers(unchecked, t.view)}
 	}
 	if t.blockedBySilentHost && !outOfTime && !a.draft.isRedraft { // a schedule is soon planned again anyway
 		return Step{Kind: WaitForHosts}
@@ -105,6 +110,10 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	if stuck := a.planRestarts(t); len(stuck) > 0 {
 		a.offerRounds = 0
 		return Step{Kind: CheckHosts, Tasks: stuck}
+	}
+	if len(t.unstartable) > 0 && !a.draft.Order.DryRun && !a.hasTriedStopped {
+		a.hasTriedStopped = true
+		return Step{Kind: TryStopped, Stopped: t.unstartable}
 	}
 	return Step{Kind: Decide}
 }

@@ -42,6 +42,7 @@ type Trial struct {
 	slowEstimate   time.Duration // for that fleet
 
 	stoppedWithDisks []string         // the stopped VMs that have local disks
+	unstartable      []string         // those of them that block the job
 	copiesAhead      []diskqueue.Copy // of the running jobs' restarts
 	restartBytes     fleet.Bytes      // that the draft's restarts copy
 

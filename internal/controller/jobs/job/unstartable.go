@@ -31,6 +31,7 @@ func (t *Trial) findUnstartable() (blockers []plan.Blocker) {
 		if !vm.IsShutDown() || !isTaken || mayStartLater || len(site.Hosts(boot)) > 0 {
 			continue
 		}
+		t.unstartable = append(t.unstartable, name)
 		blockers = append(blockers, plan.Blocker{
 			Kind:   plan.Room,
 			Reason: fmt.Sprintf("%s is stopped, and no open host could start it", name),
