@@ -18,11 +18,15 @@ import (
 // still ends it. The empty freezer does nothing.
 //
 // Where libvirt has given that thread no cgroup of version 2, the keeper makes one for each move. That
-// lies within the cgroup that QEMU was in, so all limits and accounts still apply.
+// lies within the cgroup that QEMU was in, so all limits and accounts still apply. It has the shape of
+// libvirt's: a cgroup for the process, and in it one for threads, named emulator.
 type freezer string
 
 // ownCgroupPrefix begins the names of the cgroups that keepers make.
 const ownCgroupPrefix = "ferry-moving-"
+
+// emulatorCgroup is libvirt's name for the cgroup of QEMU's main thread.
+const emulatorCgroup = "emulator"
 
 func freezerOf(qemu process) freezer {
 	dir, err := cgroup.DirOf(qemu.Pid)
@@ -37,14 +41,23 @@ func freezerOf(qemu process) freezer {
 func freezerIn(dir string) freezer {
 	f := freezer(filepath.Join(dir, "cgroup.freeze"))
 	kind, _ := os.ReadFile(filepath.Join(dir, "cgroup.type")) // the machine's own has none
-	if f.isOwn() || filepath.Base(dir) == "emulator" && string(kind) == "threaded\n" {
+	if f.isOwn() || filepath.Base(dir) == emulatorCgroup && string(kind) == "threaded\n" {
 		return f
 	}
 	return ""
 }
 
 func (f freezer) dir() string { return filepath.Dir(string(f)) }
-func (f freezer) isOwn() bool { return strings.HasPrefix(filepath.Base(f.dir()), ownCgroupPrefix) }
+func (f freezer) isOwn() bool { return f.ownDir() != "" }
+
+// ownDir returns the cgroup that a keeper has made for the freezer, if one has.
+func (f freezer) ownDir() string {
+	dir := strings.TrimSuffix(f.dir(), "/"+emulatorCgroup)
+	if !strings.HasPrefix(filepath.Base(dir), ownCgroupPrefix) {
+		return ""
+	}
+	return dir
+}
 
 // freezableCgroup returns the cgroup of a QEMU, if a keeper could freeze that or make another in it.
 func freezableCgroup(pid int) (dir string, err error) {
@@ -69,10 +82,41 @@ func provideFreezer(qemu process) (freezer, error) {
 	if err != nil {
 		return "", fmt.Errorf("make a cgroup for the domain's QEMU: %w", err)
 	}
-	if err := moveToCgroup(qemu, dir); err != nil {
-		return "", errors.Join(fmt.Errorf("give the domain's QEMU a cgroup: %w", err), os.Remove(dir))
+	emulator := filepath.Join(dir, emulatorCgroup)
+	err = os.Mkdir(emulator, 0o700)
+	if err == nil {
+		err = os.WriteFile(filepath.Join(emulator, "cgroup.type"), []byte("threaded"), 0)
 	}
-	return freezerIn(dir), nil
+	if err == nil {
+		err = moveToCgroup(qemu, emulator)
+	}
+	if err != nil {
+		return "", errors.Join(fmt.Errorf("give the domain's QEMU a cgroup: %w", err), removeOwnCgroup(dir))
+	}
+	return freezerIn(emulator), nil
+}
+
+// removeOwnCgroup fails if the cgroup has a process.
+func removeOwnCgroup(dir string) error {
+	_ = os.Remove(filepath.Join(dir, emulatorCgroup)) // if this stays, so does its parent
+	return os.Remove(dir)
+}
+
+// spare takes some threads out of the freezer, into the cgroup of their process. unspare puts them back.
+func (f freezer) spare(threads []int) error   { return f.moveThreads(threads, "..") }
+func (f freezer) unspare(threads []int) error { return f.moveThreads(threads, ".") }
+
+func (f freezer) moveThreads(threads []int, to string) error {
+	if filepath.Base(f.dir()) != emulatorCgroup {
+		return errors.New("the domain has no cgroup for threads")
+	}
+	for _, thread := range threads {
+		err := os.WriteFile(filepath.Join(f.dir(), to, "cgroup.threads"), []byte(strconv.Itoa(thread)), 0)
+		if err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return nil
 }
 
 func moveToCgroup(qemu process, dir string) error {
@@ -84,7 +128,7 @@ func removeAbandonedCgroups(parent string) {
 	children, _ := os.ReadDir(parent) // the next move tries again
 	for _, child := range children {
 		if made, err := child.Info(); err == nil && strings.HasPrefix(child.Name(), ownCgroupPrefix) && time.Since(made.ModTime()) > time.Minute {
-			_ = os.Remove(filepath.Join(parent, child.Name())) // the kernel refuses if it has a process
+			_ = removeOwnCgroup(filepath.Join(parent, child.Name())) // it may be in use
 		}
 	}
 }
@@ -95,11 +139,11 @@ func (f freezer) remove(qemu process) error {
 		return f.set(false) // libvirt may leave its cgroup behind, and use it again
 	}
 	if qemu != (process{}) {
-		if err := moveToCgroup(qemu, filepath.Dir(f.dir())); err != nil {
+		if err := moveToCgroup(qemu, filepath.Dir(f.ownDir())); err != nil {
 			return err
 		}
 	}
-	return os.Remove(f.dir())
+	return removeOwnCgroup(f.ownDir())
 }
 
 func (f freezer) isFrozen() bool {

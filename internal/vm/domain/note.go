@@ -71,6 +71,9 @@ type note struct {
 	// Disks are as they were when that move began.
 	Disks libvirt.Disks `json:"disks,omitzero"`
 
+	// Macvtaps are the indexes of those that were up then. See vacate.go.
+	Macvtaps []int `json:"macvtaps,omitzero"`
+
 	// Layout is as it was then too. It is zero if QEMU copied the memory.
 	Layout Layout `json:"layout,omitzero"`
 

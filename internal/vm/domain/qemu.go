@@ -108,6 +108,58 @@ func (p process) holdSender(do func()) {
 	<-done
 }
 
+// libraryThreads returns the threads that are neither the main one, a vCPU nor an I/O thread, one of which reads
+// the monitor. None of them can resume a guest. A thread that has no name of its own could be any, and is left out.
+func (p process) libraryThreads() (threads []int) {
+	main, err := procfs.NewProc(p.Pid)
+	if err != nil {
+		return nil
+	}
+	unnamed, err := main.Comm()
+	if err != nil {
+		return nil
+	}
+	all, _ := procfs.AllThreads(p.Pid) // the process may have ended
+	for _, thread := range all {
+		name, err := thread.Comm()
+		if err == nil && name != unnamed && !strings.HasPrefix(name, "IO ") && !strings.Contains(name, "CPU") {
+			threads = append(threads, thread.PID)
+		}
+	}
+	return threads
+}
+
+// eachSocket borrows the process's sockets one by one, until visit fails.
+func (p process) eachSocket(visit func(socket int) error) error {
+	handle, err := p.open()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(handle)
+	dir := fmt.Sprintf("/proc/%d/fd/", p.Pid)
+	files, _ := os.ReadDir(dir) // the process may have ended
+	for _, file := range files {
+		// Any other file could be on storage that is stalled, where closing it would wait.
+		if target, _ := os.Readlink(dir + file.Name()); !strings.HasPrefix(target, "socket:") {
+			continue
+		}
+		number, _ := strconv.Atoi(file.Name()) // the kernel named the file
+		socket, err := unix.PidfdGetfd(handle, number, 0)
+		if errors.Is(err, unix.EBADF) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("borrow a socket of the domain's QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
+		}
+		err = visit(socket)
+		unix.Close(socket)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // open returns a pidfd, or os.ErrProcessDone.
 func (p process) open() (int, error) {
 	fd, err := unix.PidfdOpen(p.Pid, 0)

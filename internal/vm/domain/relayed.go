@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -86,33 +84,14 @@ func (s *Sending) cutIfGuestEnds(stream *net.UnixConn) {
 	}
 }
 
-// setSendBuffer sizes that socket of the process which is connected to a path.
+// setSendBuffer sizes that socket of the process which is connected to a path. If QEMU has closed
+// its stream there is none, and what that still holds can be read.
 func (p process) setSendBuffer(path string, size int) error {
-	handle, err := p.open()
-	if err != nil {
-		return err
-	}
-	defer unix.Close(handle)
-	dir := fmt.Sprintf("/proc/%d/fd/", p.Pid)
-	files, _ := os.ReadDir(dir) // the process may have ended
-	for _, file := range files {
-		// Any other file could be on storage that is stalled, where closing it would wait.
-		if target, _ := os.Readlink(dir + file.Name()); !strings.HasPrefix(target, "socket:") {
-			continue
-		}
-		number, _ := strconv.Atoi(file.Name()) // the kernel named the file
-		socket, err := unix.PidfdGetfd(handle, number, 0)
-		if errors.Is(err, unix.EBADF) {
-			continue
-		}
-		if err != nil {
-			return fmt.Errorf("borrow a socket of the domain's QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
-		}
-		defer unix.Close(socket)
+	return p.eachSocket(func(socket int) error {
 		peer, _ := unix.Getpeername(socket) // a listener has none
-		if peer, ok := peer.(*unix.SockaddrUnix); ok && peer.Name == path {
-			return os.NewSyscallError("size the socket of QEMU's stream", unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, size/2)) // the kernel doubles it
+		if peer, ok := peer.(*unix.SockaddrUnix); !ok || peer.Name != path {
+			return nil
 		}
-	}
-	return nil // QEMU has closed its stream, and what that still holds can be read
+		return os.NewSyscallError("size the socket of QEMU's stream", unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, size/2)) // the kernel doubles it
+	})
 }

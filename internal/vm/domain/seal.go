@@ -76,7 +76,7 @@ func (k *domainKeeper) callOff(now situation) error {
 	if phase == libvirt.Performed && sealed {
 		k.update(k.putFramesBack)
 	}
-	if err := now.freezer.set(false); err != nil {
+	if err := now.reoccupy(); err != nil {
 		return err
 	}
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
@@ -165,11 +165,21 @@ func (k *domainKeeper) closeJob() bool {
 }
 
 // endSealed ends a sealed copy in the job that sent it. libvirt removes the definition in the same step, so
-// a command that has been waiting fails. QEMU never runs again: it is killed once libvirt has told it to end,
-// or if libvirt is not there to do so.
+// a command that has been waiting fails. The guest never runs again: its QEMU is ended once libvirt has told it
+// to end, or if libvirt is not there to do so.
 func (k *domainKeeper) endSealed(now situation) error {
 	ctx, hangUp := context.WithTimeout(context.Background(), libvirt.CallTimeout)
 	defer hangUp()
+	monitor := now.Config.Daemon.Monitor(now.Spec.Name) // which libvirt is about to forget
+	end := func() error {
+		if now.Disks.Elsewhere {
+			k.endSessions(now, monitor)
+		}
+		if err := k.signal(unix.SIGKILL); !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+		return nil
+	}
 	confirmed := make(chan struct{})
 	go func() {
 		defer close(confirmed)
@@ -182,11 +192,11 @@ func (k *domainKeeper) endSealed(now situation) error {
 	for until := time.Now().Add(confirmWait); !now.QEMU.isToldToEnd() && time.Now().Before(until); {
 		select {
 		case <-confirmed:
-			return k.signal(unix.SIGKILL)
+			return end()
 		case <-time.After(retryInterval):
 		}
 	}
-	err := k.signal(unix.SIGKILL)
+	err := end()
 	<-confirmed
 	return err
 }

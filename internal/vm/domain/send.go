@@ -184,7 +184,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	}
 	if err := k.lockAndEdit(func(n *note) {
 		n.Owed = owed{Abort: true, Marker: true, Downtime: downtime, Suspend: n.Owed.Suspend}
-		n.Disks, n.Anchor = libvirt.Disks{}, job.SocketID()
+		n.Disks, n.Macvtaps, n.Anchor = libvirt.Disks{}, nil, job.SocketID()
 	}); err != nil {
 		return nil, err
 	}
@@ -222,6 +222,14 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if s.devices, err = devicesToSend(job, domain); err != nil {
 		return nil, err
 	}
+	definition, err := job.Definition(domain)
+	if err != nil {
+		return nil, err
+	}
+	macvtaps, err := macvtapsOf(definition)
+	if err != nil {
+		return nil, err
+	}
 	if err := libvirt.NoteUnsent(domain.Name, true); err != nil {
 		return nil, err
 	}
@@ -231,7 +239,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		n.RestartsAs = restartsAs
 		n.SharesFiles = offer.SharesFiles
 		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}
-		n.Stamps, n.Layout = nil, s.layout
+		n.Stamps, n.Layout, n.Macvtaps = nil, s.layout, macvtaps
 	}); err != nil {
 		return nil, err
 	}

@@ -108,8 +108,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 // keepPaused undoes a `virsh resume` of a copy whose gate is shut. libvirt lets that through only if an older keeper
 // has ended its job. A committed copy is unharmed by it. Any other may have run twice, and is ended.
 func (k *domainKeeper) keepPaused(now situation) error {
-	if now.Gate == fleet.Released && now.QEMU.isStopped() {
-		_ = now.freezer.set(true) // not in the pause, since the kernel can take long; the stop seals the copy without it
+	if now.Gate == fleet.Released {
+		k.vacate(now)
 	}
 	if now.daemon == nil {
 		return nil

@@ -25,6 +25,9 @@ const (
 	// confirmWait is how long libvirt has to begin ending a sealed copy, before the keeper kills its QEMU anyway.
 	confirmWait = 3 * time.Second
 
+	// exitWait is how long that QEMU has to leave its storage servers. libvirt kills it after ten seconds.
+	exitWait = 8 * time.Second
+
 	// diskCheckInterval is how often the paths of a domain's disks are looked at while it is copied.
 	diskCheckInterval = 100 * time.Millisecond
 
