@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -124,34 +123,13 @@ func (m *Outbound) digestDomain(ctx context.Context, sent uint64) (uint64, error
 	}
 	frozen, err := pages.Digest(ctx, source, m.peer.hello.Keys.Check, pages.Channels(m.spec.Memory, 0))
 	switch {
-	case err != nil || frozen == sent || !held.Layout.Balloon:
+	case err != nil || frozen == sent || m.relayer == nil && !held.Layout.Balloon:
 		return frozen, err
 	case m.relayer == nil:
 		return 0, errors.New("its balloon may have taken pages, and the agent that knew which were sent has restarted")
 	}
-	if only, err := m.relayer.differsOnlyByZeros(ctx); err != nil || !only {
+	if only, err := m.relayer.differsHarmlessly(ctx); err != nil || !only {
 		return frozen, err
 	}
 	return sent, nil
-}
-
-// differsOnlyByZeros reports whether each page is either what was sent, or all zeros. QEMU logs no
-// write when a balloon frees a page, and the guest expects nothing of what such a page holds.
-func (r *relayer) differsOnlyByZeros(ctx context.Context) (bool, error) {
-	r.checking.Lock()
-	defer r.checking.Unlock()
-	if ctx.Err() != nil { // so the relayer may be closed
-		return false, ctx.Err()
-	}
-	changed, err := r.pages.Changed(ctx, r.whole, false)
-	if err != nil {
-		return false, err
-	}
-	data, zeros := make([]byte, fleet.PageSize), make([]byte, fleet.PageSize)
-	for index := range memory.PagesOf(changed) {
-		if err := r.memory.ReadPage(index, data); err != nil || !bytes.Equal(data, zeros) {
-			return false, errors.Join(err, ctx.Err())
-		}
-	}
-	return true, ctx.Err()
 }

@@ -77,6 +77,11 @@ func (s *Sender) Changed(ctx context.Context, spans []memory.Span, urgent bool) 
 	return changed, err
 }
 
+// WasSent reports whether data is what was last sent as a page. It must not be called during a pass.
+func (s *Sender) WasSent(index int, data []byte) bool {
+	return hashPage(s.keys.Check.Hasher(), uint32(index), data) == s.digest.get(uint32(index))
+}
+
 // CheckSink has the destination read some spans again. The error is ErrNotIdentical unless they hold
 // what was sent. It must not be called during a pass.
 func (s *Sender) CheckSink(ctx context.Context, spans []memory.Span) error {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -30,6 +31,8 @@ type Location struct {
 type Process struct {
 	pid     int
 	pagemap *os.File // which stays with this process, whereas its number can be used again
+	memory  *os.File // likewise; see merged.go
+	merged  atomic.Pointer[merged]
 }
 
 // Open returns the process that has this number now.
@@ -38,11 +41,19 @@ func Open(pid int) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the memory of the domain's QEMU: %w", err)
 	}
-	return &Process{pid, pagemap}, nil
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
+	if err != nil {
+		pagemap.Close()
+		return nil, fmt.Errorf("open the memory of the domain's QEMU: %w", err)
+	}
+	return &Process{pid: pid, pagemap: pagemap, memory: memory}, nil
 }
 
 // Close makes every later access fail.
-func (p *Process) Close() { p.pagemap.Close() }
+func (p *Process) Close() {
+	p.pagemap.Close()
+	p.memory.Close()
+}
 
 func (p *Process) checkAlive() error {
 	var entry [8]byte
@@ -66,6 +77,7 @@ func (p *Process) writableMappings() ([]*procfs.ProcMap, error) {
 type Block struct {
 	Location
 	process   *Process
+	private   bool // so KSM may merge its pages
 	anonymous bool // so a page that is neither present nor swapped out is zeros
 }
 
@@ -80,12 +92,16 @@ func (p *Process) Block(at Location) (Block, error) {
 	if i < 0 {
 		return Block{}, fmt.Errorf("the domain's QEMU has no memory at %#x, where the block %q should be", at.Address, at.Name)
 	}
-	return Block{at, p, mappings[i].Inode == 0 && mappings[i].Perms.Private}, nil
+	return Block{at, p, mappings[i].Perms.Private, mappings[i].Inode == 0 && mappings[i].Perms.Private}, nil
 }
 
 // ReadAt reads all or fails. The guest may be writing meanwhile.
-func (b Block) ReadAt(into []byte, offset int64) (int, error) {
-	n, err := b.access(unix.ProcessVMReadv, into, offset)
+func (b Block) ReadAt(into []byte, offset int64) (n int, err error) {
+	if b.private && b.holds(offset, into) && b.process.hasMergedPages() {
+		n, err = b.process.readUnpinned(into, b.Address+uintptr(offset))
+	} else {
+		n, err = b.access(unix.ProcessVMReadv, into, offset)
+	}
 	if err == nil {
 		err = b.process.checkAlive()
 	}
@@ -107,8 +123,12 @@ func (b Block) explain(verb string, offset int64, err error) error {
 	return nil
 }
 
+func (b Block) holds(offset int64, data []byte) bool {
+	return offset >= 0 && offset+int64(len(data)) <= int64(b.Size)
+}
+
 func (b Block) access(call func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), data []byte, offset int64) (done int, err error) {
-	if offset < 0 || offset+int64(len(data)) > int64(b.Size) {
+	if !b.holds(offset, data) {
 		return 0, unix.ERANGE
 	}
 	for n := 0; done < len(data); done += n {

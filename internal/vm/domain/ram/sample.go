@@ -31,7 +31,7 @@ func (p *Process) LikelyBlocks(memory fleet.Bytes) (blocks []Block, _ error) {
 	for _, m := range mappings {
 		// An emulator's code is executable, and a heap is not aligned.
 		if size := min(fleet.Bytes(m.EndAddr-m.StartAddr), memory); size > 0 && !m.Perms.Execute && (m.StartAddr%pieceSize == 0 || m.Inode != 0) {
-			blocks, memory = append(blocks, Block{Location{m.Pathname, size, m.StartAddr}, p, false}), memory-size
+			blocks, memory = append(blocks, Block{Location{m.Pathname, size, m.StartAddr}, p, m.Perms.Private, false}), memory-size
 		}
 	}
 	return blocks, err

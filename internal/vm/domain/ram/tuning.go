@@ -13,6 +13,9 @@ const (
 	// never holes, so this saves a system call for each.
 	shortestHole = 64 << 10
 
+	// mergedRecheck is how often a reader asks whether KSM has begun to merge. It merges a few MiB in that time.
+	mergedRecheck = 100 * time.Millisecond
+
 	// copySize stays in a core's cache from the read to the write.
 	copySize = 256 << 10
 )
