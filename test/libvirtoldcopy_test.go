@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -104,15 +105,53 @@ func TestCephsLockPassesWhileTheOldCopyIsKept(t *testing.T) {
 	}
 }
 
+// isFrozen reports whether the cgroup of a process's main thread is.
+func isFrozen(pid int) bool {
+	group, _ := cgroup.DirOf(pid)
+	state, _ := os.ReadFile(filepath.Join(group, "cgroup.freeze"))
+	return string(state) == "1\n"
+}
+
 // Ceph's lock is handed to whoever asks, so it would not keep a second copy from writing.
-func TestSIGCONTRunsNoReleasedCopyOnCeph(t *testing.T) {
+func TestAReleasedCopyOnCephRunsNeitherInDoubtNorAsItExits(t *testing.T) {
 	l, here, there := newCephLab(t)
 	here.adopt(l.disk("db"))
 	qemu := here.pids(qemuProgram)[0]
-	here.checkSIGCONTRunsNoCopy(there, func() bool {
-		group, _ := cgroup.DirOf(qemu)
-		return here.succeeds("grep -q 1 %s/cgroup.freeze", group)
+	printed := here.continueInDoubt(func() bool { return isFrozen(qemu) })
+	written := l.read("db")
+	here.sh(`python3 -c 'import glob, socket
+monitor = socket.socket(socket.AF_UNIX)
+monitor.settimeout(0)
+if monitor.connect_ex(glob.glob("/var/lib/libvirt/qemu/domain-*/monitor.sock")[0]) == 0:
+    monitor.send(b"""{"execute": "qmp_capabilities"} {"execute": "cont"}""")'`)
+	here.daemon("agent", here.agent...)
+	there.boot()
+	l.eventually("the old copy has ended", func() bool {
+		l.try("vm", "delete", "db", "--fenced")
+		return len(here.pids(qemuProgram)) == 0
 	})
+	if here.console("db") != printed || !bytes.Equal(l.read("db"), written) {
+		t.Error("the released copy has run")
+	}
+}
+
+func TestAGuestOnCephComesBackToItsReleasedCopy(t *testing.T) {
+	l, here, there := newCephLab(t)
+	here.adopt(l.disk("db"), "--max-silence", "1m")
+	qemu := here.pids(qemuProgram)[0]
+	judge := l.watchWrites("db", time.Minute)
+	struck := make(chan struct{})
+	l.at(trace.Committed, func() {
+		defer close(struck)
+		if !soon(func() bool { return isFrozen(qemu) && !here.succeeds(isSealed) }) {
+			t.Error("the released copy's libraries do not run")
+		}
+		there.sh("virsh destroy db")
+	})
+	l.moveUntil(struck)
+	l.try("attach", "struck")
+	l.eventually("the domain runs", func() bool { return l.vm("db").State == "running" })
+	judge(func() []byte { return l.read("db") })
 }
 
 // Bug 1209.

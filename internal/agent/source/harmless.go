@@ -22,7 +22,7 @@ func (r *relayer) differsHarmlessly(ctx context.Context) (bool, error) {
 		return false, ctx.Err()
 	}
 	changed, err := r.pages.Changed(ctx, r.whole, false)
-	if err != nil {
+	if err != nil || len(changed) == 0 { // then nothing explains the digest
 		return false, err
 	}
 	data := make([]byte, fleet.PageSize)
