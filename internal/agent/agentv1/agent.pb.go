@@ -4461,7 +4461,9 @@ type Profile struct {
 	DroppedFrames uint32 `protobuf:"varint,12,opt,name=dropped_frames,json=droppedFrames,proto3" json:"dropped_frames,omitempty"`
 	LongestWaitNs int64  `protobuf:"varint,13,opt,name=longest_wait_ns,json=longestWaitNs,proto3" json:"longest_wait_ns,omitempty"`
 	// The VM is a domain whose pages Ferry can carry itself. Otherwise QEMU copies a domain.
-	Relayed       bool `protobuf:"varint,20,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Relayed bool `protobuf:"varint,20,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// What a domain's disks add to a pause, beyond the first.
+	DisksNs       int64 `protobuf:"varint,31,opt,name=disks_ns,json=disksNs,proto3" json:"disks_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4599,6 +4601,13 @@ func (x *Profile) GetRelayed() bool {
 		return x.Relayed
 	}
 	return false
+}
+
+func (x *Profile) GetDisksNs() int64 {
+	if x != nil {
+		return x.DisksNs
+	}
+	return 0
 }
 
 // Bursts is a precopy.Bursts. Rates are in bytes a second.
@@ -7362,7 +7371,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xfc\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xa8\x06\n" +
 	"\aProfile\x12(\n" +
 	"\x06memory\x18\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x10(\x80 R\x06memory\x12*\n" +
 	"\bnon_zero\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
@@ -7387,7 +7396,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0edropped_frames\x18\f \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\rdroppedFrames\x127\n" +
 	"\x0flongest_wait_ns\x18\r \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rlongestWaitNs\x12\x18\n" +
-	"\arelayed\x18\x14 \x01(\bR\arelayed\"\x94\x02\n" +
+	"\arelayed\x18\x14 \x01(\bR\arelayed\x12*\n" +
+	"\bdisks_ns\x18\x1f \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\adisksNs\"\x94\x02\n" +
 	"\x06Bursts\x12&\n" +
 	"\x06for_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\x05forNs\x12*\n" +

@@ -12,7 +12,7 @@ import (
 func ProfileOf(p precopy.Profile) *Profile {
 	msg := &Profile{
 		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Channels: int32(p.Channels),
-		Relayed: p.Relayed, Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp),
+		Relayed: p.Relayed, Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp), DisksNs: int64(p.Disks),
 		CompressionRatio: p.Compression.Ratio, CompressionCores: p.Compression.Cores, VectorCodecs: p.Compression.Vector,
 		DroppedFrames: uint32(min(p.Frames.Dropped, math.MaxInt32)), LongestWaitNs: int64(p.Frames.LongestWait),
 	}
@@ -36,6 +36,7 @@ func (msg *Profile) Precopy() precopy.Profile {
 	p := precopy.Profile{
 		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Channels: int(msg.GetChannels()),
 		Relayed: msg.GetRelayed(), Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
+		Disks:       time.Duration(msg.GetDisksNs()),
 		Compression: precopy.Compression{Ratio: msg.GetCompressionRatio(), Cores: msg.GetCompressionCores(), Vector: msg.GetVectorCodecs()},
 		Frames:      fleet.Frames{Dropped: uint64(msg.GetDroppedFrames()), LongestWait: time.Duration(msg.GetLongestWaitNs())},
 	}

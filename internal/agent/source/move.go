@@ -131,7 +131,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 		outcome, err := m.handOver(handover.NewSource(opened, m.stats.Pauses), last)
 		if outcome == trace.Moved {
 			last.took += m.stats.Pause.Pages - sentAfter // the handover's wait for the check
-			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, last.took, last.policy)})
+			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, last.took+m.progress.grant().Profile.Disks, last.policy)})
 			unheard := m.unheard(last.pausedAt)
 			m.stats.Pause.Stop += unheard
 			m.stats.Pause.Total += unheard

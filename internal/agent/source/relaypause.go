@@ -34,7 +34,7 @@ func (r *relayer) convergeAndPause() (last lastPass, err error) {
 	r.reached(trace.Event{Phase: trace.Converging})
 	if r.rule == nil {
 		grant := r.progress.grant()
-		r.rule = precopy.NewDowntimeRule(cmp.Or(grant.Profile.Devices, r.vm.Allowance().Devices), grant.Path.Time(r.spec.Memory))
+		r.rule = precopy.NewDowntimeRule(cmp.Or(grant.Profile.Devices, r.vm.Allowance().Devices)+grant.Profile.Disks, grant.Path.Time(r.spec.Memory))
 		r.rule.Follow(precopy.Estimate(grant.Profile, grant.PolicyFor(r.spec.Policy), grant.Path*precopy.Goodput))
 	}
 	for {

@@ -87,7 +87,7 @@ func (s *streamer) convergeAndPause() (lastPass, error) {
 	s.reached(trace.Event{Phase: trace.Converging})
 	s.sender.BeforeNextFrame(func() { s.supervisor.tune(stream.Hot) })
 	grant := s.progress.grant()
-	rule := precopy.NewDowntimeRule(cmp.Or(grant.Profile.Devices, s.vm.Allowance().Devices), grant.Path.Time(s.spec.Memory))
+	rule := precopy.NewDowntimeRule(cmp.Or(grant.Profile.Devices, s.vm.Allowance().Devices)+grant.Profile.Disks, grant.Path.Time(s.spec.Memory))
 	rule.Follow(precopy.Estimate(grant.Profile, fleet.Policy{MaxSilence: grant.PolicyFor(s.spec.Policy).MaxSilence}, grant.Path*precopy.Goodput))
 	news := s.first
 	for news.PausedAt.IsZero() {

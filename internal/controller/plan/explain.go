@@ -213,6 +213,9 @@ func (p *placer) tooHot(m *Transfer, hosts []*node) Blocker {
 	if p := m.profile; p.Devices+p.WarmUp > 0 {
 		detail += fmt.Sprintf("; guests of its kind add %v to the pause, and take %v to answer after it", round(p.Devices), round(p.WarmUp))
 	}
+	if disks := m.profile.Disks; disks > 0 {
+		detail += fmt.Sprintf("; its disks add %v to the pause", round(disks))
+	}
 	cure := looserPolicy(m, best.rate, forecast)
 	if best == p.limit(m.Job) {
 		cure = "raise --bandwidth"

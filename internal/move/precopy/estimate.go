@@ -82,7 +82,7 @@ func scale(d time.Duration, factor float64) time.Duration {
 // pauseFor predicts a pause that begins with so much memory dirty.
 func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
 	perChannel := float64(p.Memory) / float64(fleet.GiB) / float64(cmp.Or(p.Channels, usualChannels))
-	return handoverCost + p.Devices + scale(scanCostPerGiB, perChannel) + rate.Time(dirty)
+	return handoverCost + p.Devices + p.Disks + scale(scanCostPerGiB, perChannel) + rate.Time(dirty)
 }
 
 // AroundPause is the silence before and after a pause. The hold matters only beside a warm-up: by

@@ -41,6 +41,9 @@ type Profile struct {
 	// Devices is what saving and loading its device state adds to a pause.
 	Devices time.Duration
 
+	// Disks is what its further disks add to that. They are not part of its kind, so no earlier move tells.
+	Disks time.Duration
+
 	// WarmUp is how long it stays silent on a new host, after its pause has ended.
 	WarmUp time.Duration
 

@@ -29,11 +29,12 @@ func (c Config) checkSource(daemon *libvirt.Conn, vm fleet.Spec) error {
 
 // checkDestination names every reason why this host cannot take a domain. received is the verdict
 // of a libvirt.Reception, which compares the domain's definitions with this host.
-func (c Config) checkDestination(daemon *libvirt.Conn, vm fleet.Spec, emulated bool, received error) error {
+func (c Config) checkDestination(daemon *libvirt.Conn, reception *libvirt.Reception, vm fleet.Spec, emulated bool, received error) error {
 	return libvirt.Obstacles(
 		daemon.CheckName(libvirt.Handle(vm.Name, vm.Domain.UUID)),
 		c.checkNotEmulated(vm, emulated),
 		daemon.CheckHook(c.Markers),
+		reception.CheckNameLookup(daemon, vm.Policy),
 		received,
 	)
 }
@@ -88,5 +89,5 @@ func (c Config) Admit(ctx context.Context, reception *libvirt.Reception, vm flee
 	if err != nil {
 		return err
 	}
-	return c.checkDestination(daemon, vm, needs.IsEmulated(), reception.Admit(daemon, needs))
+	return c.checkDestination(daemon, reception, vm, needs.IsEmulated(), reception.Admit(daemon, needs))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -129,10 +130,27 @@ func (c *Copy) Profile(ctx context.Context) (profile precopy.Profile, _ error) {
 		return profile, err
 	}
 	relayable := inBackground(func() error { return c.CheckRelayable(ctx) })
+	disks := make(chan time.Duration, 1)
+	go func() { disks <- c.costOfDisks(ctx) }()
 	profile, err = ram.Profile(ctx, blocks)
 	profile.Memory, profile.NonZero = c.spec.Memory, min(cmp.Or(n.QEMU.resident(), c.spec.Memory), c.spec.Memory)
 	profile.Relayed = !errors.Is(<-relayable, libvirt.ErrOpaqueMemory)
+	profile.Disks = <-disks
 	return profile, err
+}
+
+// costOfDisks is zero if libvirt cannot tell. The move then fails for that reason.
+func (c *Copy) costOfDisks(ctx context.Context) (cost time.Duration) {
+	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
+	defer hangUp()
+	daemon, err := c.config.Daemon.Dial(ctx)
+	if err != nil {
+		return 0
+	}
+	if definition, err := daemon.Definition(c.handle()); err == nil {
+		cost, _ = daemon.CostOfDisks(definition)
+	}
+	return cost
 }
 
 // NoteUnknownStream has the domain's next moves leave the copying to QEMU.

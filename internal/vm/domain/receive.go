@@ -11,6 +11,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -50,8 +51,9 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := k.revealCopies(job, n, offer); err != nil {
 		return job.MarkIfLasting(n.handle(), err)
 	}
-	offer, disks, err := n.Config.NewReception().Receive(job, offer)
-	if err = n.Config.checkDestination(job, n.Spec, offer.IsEmulated(), err); err == nil {
+	reception := n.Config.NewReception()
+	offer, disks, err := reception.Receive(job, offer)
+	if err = n.Config.checkDestination(job, reception, n.Spec, offer.IsEmulated(), err); err == nil {
 		err = n.checkOffer(job, offer)
 	}
 	if err != nil {
@@ -114,6 +116,9 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 
 // awaitLoad returns nil once QEMU holds the whole guest. It ends the job only if QEMU can never run the guest.
 func (k *domainKeeper) awaitLoad(job *libvirt.Conn, n note, loaded <-chan libvirt.QEMUEvent) error {
+	loading, stop := context.WithCancel(context.Background())
+	defer stop()
+	slow := inBackground(func() error { return n.awaitSlowLookup(loading) })
 	for {
 		k.mu.Lock()
 		gone, changed := k.qemuGone, k.changed.Next()
@@ -130,9 +135,23 @@ func (k *domainKeeper) awaitLoad(job *libvirt.Conn, n note, loaded <-chan libvir
 				return job.LoadFailure(n.handle(), true)
 			}
 			return libvirt.ErrNoAnswer
+		case err := <-slow:
+			return err
 		case <-changed:
 		}
 	}
+}
+
+// awaitSlowLookup returns once libvirt's lookup of the host's name no longer fits the guest's pause, or ctx
+// has ended. A name server can fail while a guest is copied.
+func (n note) awaitSlowLookup(ctx context.Context) error {
+	for wait.For(ctx, lookupInterval) {
+		lookup, _ := n.Config.Daemon.TimeNameLookup(ctx) // the job notices if libvirt has gone
+		if err := lookup.Check(n.Spec.Policy); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (k *domainKeeper) openReceiving(q request) (note, error) {

@@ -57,6 +57,9 @@ const (
 	startTries         = 3
 	startRetryInterval = 500 * time.Millisecond
 
+	// lookupInterval is how often a destination times the lookup of its name again, while a guest is copied to it.
+	lookupInterval = time.Second
+
 	// endingTime is how long a copy may take to end before `ferry audit` names it.
 	endingTime = 10 * time.Second
 

@@ -33,7 +33,8 @@ type Reception struct {
 	// MustBeUnedited refuses a saved definition whose Revision is no longer the latest.
 	MustBeUnedited bool
 
-	planned []claims // of the domains that have passed so far
+	lookup  *NameLookup // nil until it has been timed
+	planned []claims    // of the domains that have passed so far
 }
 
 // Admit makes a dry run's checks. It fails if this host could not run a domain beside the domains
