@@ -533,3 +533,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1217: the dry run omits checks that the move makes](bug-1217-a-dry-run-omits-checks.md) | Fixed. |
 | [Bug 1218: a CPU feature that the guest lacks is required](bug-1218-a-masked-cpu-feature.md) | Fixed. |
 | [Bug 1220: a guest's own change counts as an edit](bug-1220-a-guests-own-change.md) | Fixed. |
+| [Bugs 1204 and 1209: the old copy holds what the new one needs](bug-1204-a-move-stalls-a-disk-on-ceph.md) | Fixed. |
+| [Bug 1203: reading a domain's memory undoes KSM](bug-1203-reading-undoes-ksm.md) | Fixed. |
+| [Bug 1208: a name lookup lies inside the pause](bug-1208-a-lookup-in-the-pause.md) | Narrowed to a name server that fails just before the commit. |
+| [Bug 1221: before Linux 6.11, a sound move can be called `damaged`](bug-1221-the-preempted-flag.md) | Fixed, but never seen. |
+| [Bug 1241: the forecast ignores the number of disks](bug-1241-many-disks.md) | Fixed. |

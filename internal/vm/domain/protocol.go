@@ -98,7 +98,8 @@ type reply struct {
 //	2: the note says where the memory of a guest that is sent lies
 //	3: a guest counts as unsent until its migration may complete, and not just until it may pause; local disks move
 //	4: a block job that starts in a move ends the attempt, a transient domain's new definition stays, and offers carry a reboot
-const keeperVersion = 4
+//	5: a released copy gives up its macvtaps and its locks on network disks
+const keeperVersion = 5
 
 // News is how far QEMU has come with a stream. One field is set.
 type News struct {
