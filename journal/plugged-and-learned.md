@@ -29,7 +29,9 @@ libvirt has no call that reads or sets a learned address. It keeps snooped lease
 | Send a DHCP acknowledgement through the new TAP | Chosen. Both kinds of filter learn from it, and libvirt goes on expiring and replacing the lease. |
 
 The keeper waits until the filter has the address, and fails the attempt after 10 s. It repeats a lease every 30 s with a minute's slack, since the guest's renewals go through the source until the pause.
-A lease of another address in the meantime aborts the attempt. That case, and a lease that is shorter than its move, have no test.
+A lease of another address in the meantime aborts the attempt. A lease that is shorter than its move has no test.
+A test expected a second lease to show in the destination's rules. libvirt 9 records it, and makes rules only for the first. So a destination that still has a lease
+of another address for the same interface, from an earlier stay, would cut the guest off. Such a host is refused until that lease ends.
 
 An address from a first packet is the one in the TAP's `ebtables` rules that no filter spells out. If there is not exactly one, the destination learns by itself, as after `virsh migrate`.
 The state of a filter's connections does not follow the guest.

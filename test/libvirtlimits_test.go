@@ -28,7 +28,7 @@ func TestNoPageChangesUnseenOnTheDestination(t *testing.T) {
 
 // The keeper is frozen, so that QEMU's pause comes before its abort.
 func TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep(t *testing.T) {
-	bug := knownbug.Expect(t, 128, "has woken")
+	bug := knownbug.Expect(t, 128, "has woken|calls the sleeping guest")
 	defer bug.End()
 	l, here, there := newLibvirtLab(t)
 	image := l.sleepyImage("db.raw")
@@ -47,6 +47,9 @@ func TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep(t *testing.T) {
 	if soon(func() bool { return strings.Contains(here.console("db")+there.console("db"), "W") }) {
 		bug.Error("the move has woken the guest")
 	} else if state := here.state("db"); !strings.HasPrefix(state, "pmsuspended") {
-		t.Error("the guest neither runs nor sleeps, and is", state)
+		there.awaitRefusal("is asleep", "virsh dompmwakeup db")
+		here.sh("virsh dompmwakeup db")
+		here.awaitTicks("db")
+		bug.Error("libvirt calls the sleeping guest", state)
 	}
 }

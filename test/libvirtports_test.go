@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
@@ -71,6 +72,17 @@ echo "<filter name='outer' chain='root'><filterref filter='own-address'/></filte
 	addresses := []string{"100.64.0.60", "100.64.1.60", "100.64.2.60", "100.64.3.60"}
 	here.awaitPings(addresses...)
 
+	// The test writes further leases where libvirt would. An old one is refused, and a late one must follow.
+	const leases, oldLease, lateLease = "/run/libvirt/network/nwfilter.leases", "100.64.0.59", "100.64.0.61"
+	owner := here.sh("virsh domuuid db") + "-" + domainMAC
+	lease := func(h *libvirtHost, address string, until int64) {
+		h.sh("echo %d %s %s 100.64.0.1 >>%s", until, owner, address, leases)
+	}
+	inAnHour := time.Now().Add(time.Hour).Unix()
+	lease(there, oldLease, inAnHour)
+	there.awaitRefusal("old lease of " + oldLease)
+	lease(there, oldLease, 0)
+	l.at(trace.Pausing, func() { lease(here, lateLease, inAnHour) })
 	for _, to := range []*libvirtHost{there, here} {
 		l.at(trace.Transferred, func() {
 			if rules := to.sh("ebtables -t nat -L"); !strings.Contains(rules, addresses[0]) || !strings.Contains(rules, addresses[1]) {
@@ -78,6 +90,7 @@ echo "<filter name='outer' chain='root'><filterref filter='own-address'/></filte
 			}
 		})
 		l.ferry("move", "db", "--to", to.name)
+		there.sh("grep -F %s %s", lateLease, leases)
 		here.awaitPings(addresses...)
 	}
 }

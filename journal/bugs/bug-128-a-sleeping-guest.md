@@ -14,6 +14,9 @@ A guest that falls asleep just as QEMU comes to its pause may still be woken. If
 [The relay](../relay.md) has narrowed that: QEMU gets leave to pause only once it says that its guest runs. After the leave, QEMU chooses the moment, and wakes the guest as part of its pause. No command puts a guest back to sleep.
 Stopping the guest before the leave would close the gap, but [QEMU 7.2 would then make its hot passes in the pause](bug-148-a-guest-that-ends-in-mid-copy.md).
 
+QEMU 10 does not wake the guest. But libvirt sees it paused and resumed, and calls it `running`. The dry run then passed, and each attempt failed after 20 s, so both now ask QEMU about a domain that libvirt has resumed.
+Refusing every domain that enables suspend to memory on an older QEMU was considered. It would block drains to spare a guest a wake-up, and QEMU enables that sleep by default.
+
 **Tests.** `TestAGuestThatIsAsleepIsLeftAsleep`. `TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep` is marked.
 
 **Review.** An independent review repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.

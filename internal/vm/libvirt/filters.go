@@ -108,7 +108,8 @@ func (c *Conn) filterTree(root string) (texts string, err error) {
 }
 
 // snooped reads the daemon's journal of leases. A later line replaces an earlier one for the same
-// address, and a released lease has the time zero.
+// address, and a released lease has the time zero. The leases keep their order, since libvirt 9 makes
+// rules for only the first.
 func (d Daemon) snooped(uuid string, mac fleet.MAC) (leases []Lease, err error) {
 	text, err := os.ReadFile(filepath.Join(filepath.Dir(d.pidFiles()), "network/nwfilter.leases"))
 	if errors.Is(err, os.ErrNotExist) {
@@ -123,11 +124,13 @@ func (d Daemon) snooped(uuid string, mac fleet.MAC) (leases []Lease, err error) 
 		lease := Lease{Left: time.Until(time.Unix(ends, 0))}
 		lease.IP, _ = netip.ParseAddr(ip) // the daemon wrote both
 		lease.Server, _ = netip.ParseAddr(server)
-		if leases = slices.DeleteFunc(leases, func(l Lease) bool { return l.IP == lease.IP }); lease.Left > 0 {
+		if i := slices.IndexFunc(leases, func(l Lease) bool { return l.IP == lease.IP }); i >= 0 {
+			leases[i] = lease
+		} else {
 			leases = append(leases, lease)
 		}
 	}
-	return leases, err
+	return slices.DeleteFunc(leases, func(l Lease) bool { return l.Left <= 0 }), err
 }
 
 // learnedFromPacket finds the one address in a TAP's rules that its filters do not spell out.
@@ -154,6 +157,29 @@ func learnedFromPacket(device, filters string) ([]Lease, error) {
 		return nil, nil // the next host learns it as this one did
 	}
 	return found, nil
+}
+
+// checkNoOldLease fails if this host's filter remembers another address from an earlier stay of the
+// domain. libvirt would make its rules for that one, and has no call that ends a lease.
+func (d Daemon) checkNoOldLease(running string, source []Learner) error {
+	for _, theirs := range source {
+		if !theirs.Snoops || len(theirs.Leases) == 0 {
+			continue
+		}
+		definition, err := Parse(running)
+		if err != nil {
+			return err
+		}
+		ours, err := d.snooped(definition.UUID(), theirs.MAC)
+		if err != nil {
+			return err
+		}
+		if len(ours) > 0 && !theirs.Knows(ours[:1]) {
+			return fmt.Errorf("its network filter has an old lease of %v for the interface %s, and would cut the guest off; "+
+				"choose another host, or wait %v for that lease to end", ours[0].IP, theirs.MAC, ours[0].Left.Round(time.Second))
+		}
+	}
+	return nil
 }
 
 // CheckNoNewLease fails if a filter has snooped an address since the offer was made. It makes no

@@ -34,6 +34,9 @@ func (c *Conn) tryBegin(domain virt.Domain) error {
 		return nil
 	}
 	refusal := try()
+	if refusal == nil { // so the storage answers, and QEMU will
+		return c.checkResumedAwake(domain)
+	}
 	if !errors.As(refusal, new(virt.Error)) {
 		return refusal
 	}
@@ -42,6 +45,20 @@ func (c *Conn) tryBegin(domain virt.Domain) error {
 		return blockJobError{refusal}
 	}
 	return cmp.Or(try(), err) // again, since a job may just have ended
+}
+
+// checkResumedAwake asks QEMU about a guest that has been paused and resumed. QEMU 10 leaves such a
+// guest asleep if it was, and libvirt then calls it running.
+func (c *Conn) checkResumedAwake(domain virt.Domain) error {
+	_, reason, err := c.DomainGetState(domain, 0)
+	if why := virt.DomainRunningReason(reason); err != nil || why != virt.DomainRunningUnpaused && why != virt.DomainRunningMigrationCanceled {
+		return err
+	}
+	state, err := c.RunState(domain)
+	if state == "suspended" {
+		return Asleep(domain)
+	}
+	return err
 }
 
 // A blockJobError is libvirt's refusal while a block job is at work.

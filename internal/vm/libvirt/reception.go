@@ -117,6 +117,7 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 		filesErr,
 		surroundingsErr,
 		checkPorts(offer.Running, offer.Origin.Ports),
+		c.daemon.checkNoOldLease(offer.Running, offer.Origin.Learners),
 		c.checkClaims(r.Rules, claimed, r.planned),
 	)
 	if err != nil {
