@@ -50,6 +50,9 @@ const (
 
 	// A host has died after a change that Ferry had not seen, so nothing shows that the change was harmless.
 	unprovenRefusal bootVerdict = "needless refusals after an unseen change"
+
+	// The definition names a block job's target, which lags behind the guest, and only happened to have caught up.
+	luckyRefusal bootVerdict = "needless refusals of a block job's target"
 )
 
 func TestNoBootInADomainsHistoryLosesAWrite(t *testing.T) {
@@ -63,7 +66,7 @@ func TestNoBootInADomainsHistoryLosesAWrite(t *testing.T) {
 	t.Cleanup(func() {
 		t.Log(string(must.Get(json.MarshalIndent(counts, "", "  "))))
 		const enough, allowed = 500, 0.02
-		if n := counts[string(unprovenRefusal)]; *historyBoots >= enough && float64(n) > allowed*float64(*historyBoots) {
+		if n := counts[string(unprovenRefusal)] + counts[string(luckyRefusal)]; *historyBoots >= enough && float64(n) > allowed*float64(*historyBoots) {
 			t.Errorf("%d of %d boots were refused needlessly", n, *historyBoots)
 		}
 	})
@@ -164,6 +167,13 @@ func (h *history) hasAllWrites(on *libvirtHost, definition string) bool {
 		}
 	}
 	return on.succeeds("%s", script)
+}
+
+func topOf(definition, disk string) string {
+	var domain libvirtxml.Domain
+	_ = domain.Unmarshal(definition) // as hasAllWrites has
+	i := slices.IndexFunc(domain.Devices.Disks, func(drive libvirtxml.DomainDisk) bool { return drive.Target.Dev == disk })
+	return domain.Devices.Disks[i].Source.File.File
 }
 
 func chainOf(source *libvirtxml.DomainDiskSource, below *libvirtxml.DomainDiskBackingStore) map[string]any {
@@ -309,8 +319,7 @@ func (h *history) boot() {
 			break
 		}
 		if how == "offline snapshot" {
-			h.snapshot(h.pick(historyDisks...))
-			offered = h.nextDefinition()
+			h.snapshot(h.pick(historyDisks...)) // which shows the guest what the offered definition would
 		}
 		virsh("start db")
 	case "reboot":
@@ -351,6 +360,8 @@ func (h *history) boot() {
 	case booted:
 		verdict = lossyBoot
 	case !h.hasAllWrites(h.here, offered):
+	case h.job != "" && topOf(offered, h.job) != topOf(truth, h.job):
+		verdict = luckyRefusal
 	case hostHasDied && !ferryIsInTime:
 		verdict = unprovenRefusal
 	default:

@@ -151,3 +151,31 @@ func TestADomainIsEvacuatedInTheMiddleOfACommit(t *testing.T) {
 	l.expect(0, "host evacuate r0h0 --fenced")
 	there.sh("virsh domblklist db | grep db.top")
 }
+
+// virsh has no --new-disk.
+func TestVirshGivesADomainAnImageThatCannotBeAnOlderOne(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("first", 'A'), "raw", "vda", ""))
+	l.image("second", 'B')
+	l.image("third", 'C')
+	swap := func(h *libvirtHost, image string, starts bool) {
+		t.Helper()
+		h.attempt("virsh destroy db") // its last start may have been refused
+		h.sh("virsh dumpxml db | sed 's,%s/[a-z]*,%[1]s/%s,' | virsh define /dev/stdin", l.shared, image)
+		if said, err := h.attempt("virsh start db"); (err == nil) != starts {
+			t.Fatalf("with the image %s, virsh start said: %s", image, said)
+		}
+	}
+	move := func(from, to *libvirtHost) {
+		l.eventually("Ferry knows that db runs", func() bool { return l.vm("db").State == "running" && len(from.pids(keeperProgram)) > 0 })
+		l.eventuallyRuns("move", "db", "--to", to.name)
+	}
+	swap(here, "second", true)
+	swap(here, "first", false)
+	swap(here, "second", true)
+	move(here, there)
+	swap(there, "third", true)
+	there.sh("virsh blockcopy db vda %s/copy --transient-job --pivot", l.shared)
+	move(there, here)
+	swap(here, "third", false)
+}

@@ -208,7 +208,7 @@ var installing sync.Mutex
 
 // BootOnNewDisk is Boot with whatever images the definition names. If libvirt refuses, the earlier ones stay on record.
 func (c Config) BootOnNewDisk(ctx context.Context, vm fleet.Spec, packed []byte, move fleet.Move) error {
-	restore, err := c.Recorder().Forget(vm.Domain.UUID)
+	restore, err := c.Recorder().Forget(vm.Domain.UUID, false)
 	if err != nil {
 		return err
 	}
@@ -254,11 +254,6 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	if c.isHome(vm, p, move) { // the controller has asked AdmitBoot, unless the operator has said --new-disk
 		p, c.Arrivals.Own = p.AtHome(), p.Definition
 	}
-	if move.From != move.To { // that host's record has judged the definition, and any here is older
-		if _, err := c.Recorder().Forget(vm.Domain.UUID); err != nil {
-			return err
-		}
-	}
 	if len(p.Devices) > 0 {
 		installing.Lock()
 		defer installing.Unlock()
@@ -274,7 +269,10 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 		}
 		context.AfterFunc(ctx, release)
 		text = pinned.Persistent
-		return c.install(daemon, vm, text, p)
+		if err = c.install(daemon, vm, text, p); err == nil && move.From != move.To {
+			_, err = c.Recorder().Forget(vm.Domain.UUID, false) // that host's record has judged the definition, and any here is older
+		}
+		return err
 	}
 	if !c.Hook.IsSet() {
 		err = define(p)

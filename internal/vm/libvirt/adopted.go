@@ -19,6 +19,8 @@ import (
 // the host loses power.
 type Adoptions struct{ adopted, confirmed, deferred Markers }
 
+const adoptedInEtc Markers = "/etc/libvirt/ferry-adopted"
+
 // AdoptionsOf returns one host's Adoptions. libvirt's hook uses the same paths.
 func AdoptionsOf(d Daemon, m Markers) Adoptions {
 	if d == "" || m == "" {
@@ -27,7 +29,7 @@ func AdoptionsOf(d Daemon, m Markers) Adoptions {
 	beside := func(path, name string) Markers { return Markers(filepath.Join(filepath.Dir(path), name)) }
 	// The files must last as long as libvirt's definitions do, even if the agent loses its data.
 	// But a daemon with another /run, as in the lab, has an /etc that the agent does not see.
-	adopted := beside(definitions, "ferry-adopted")
+	adopted := adoptedInEtc
 	if dir := filepath.Dir(string(d)); strings.TrimPrefix(dir, "/var") != "/run/libvirt" && !guestfile.IsSame(dir, "/run/libvirt") {
 		adopted = beside(string(m), "adopted")
 	}

@@ -16,6 +16,16 @@ import (
 // CheckBoot fails if a boot from that definition would lack some of the guest's writes. For a
 // domain that runs, it also counts the writes that are still to come.
 func (r Recorder) CheckBoot(domain Marker, definition string) error {
+	return r.check(domain, definition, false)
+}
+
+// CheckStart is CheckBoot for libvirt's hook. virsh has no --new-disk, so a disk may also get an
+// image that cannot be an older state of any of the domain's disks.
+func (r Recorder) CheckStart(domain Marker, definition string) error {
+	return r.check(domain, definition, true)
+}
+
+func (r Recorder) check(domain Marker, definition string, takesForeign bool) error {
 	next, err := Parse(definition)
 	if err != nil {
 		return err
@@ -31,7 +41,7 @@ func (r Recorder) CheckBoot(domain Marker, definition string) error {
 	case last.Doubt == endedUnseen:
 		return errors.New("the domain's definition changed just before its host lost power, as in a snapshot, so the guest's last writes may be in an image that Ferry has not seen")
 	}
-	b := boot{lastImages: last}
+	b := boot{lastImages: last, takesForeign: takesForeign}
 	for _, drive := range next.xml.Devices.Disks {
 		if layers := r.layersAtBoot(last.User, drive); len(layers) > 0 && drive.Target != nil {
 			b.disks = append(b.disks, bootDisk{drive.Target.Dev, layers})
@@ -57,7 +67,8 @@ func (r Recorder) layersAtBoot(user User, drive libvirtxml.DomainDisk) []layer {
 // A boot is the disks of a definition, beside the record of the run before it.
 type boot struct {
 	*lastImages
-	disks []bootDisk
+	disks        []bootDisk
+	takesForeign bool
 }
 
 type bootDisk struct {
@@ -83,13 +94,24 @@ func (b boot) check() error {
 	for _, was := range unmatched {
 		for _, d := range spare {
 			isOlder := slices.ContainsFunc(was.Images, func(image lastImage) bool { return b.names(d.layers[0], image) })
-			if d.target == was.Target || isOlder {
+			if isOlder || d.target == was.Target && !(b.takesForeign && b.isForeign(d)) {
 				return fmt.Errorf("its next boot would open %s, but the guest last wrote %s to %s; name that image in its definition",
 					d.layers[0].Name, was.Target, was.Images[0].Name)
 			}
 		}
 	}
 	return nil
+}
+
+// isForeign reports whether the record knows every image that the domain has had, and a disk has none of them.
+func (b boot) isForeign(d bootDisk) bool {
+	isKnown := func(l layer) bool {
+		hasIt := func(was lastDisk) bool {
+			return slices.ContainsFunc(was.Images, func(image lastImage) bool { return b.names(l, image) })
+		}
+		return slices.Contains(b.Former, l.Name) || slices.ContainsFunc(b.Disks, hasIt)
+	}
+	return b.Unswitched && !slices.ContainsFunc(d.layers, isKnown)
 }
 
 // continues reports whether a disk shows the guest what it last wrote, if the files are still the same.

@@ -77,6 +77,7 @@ func TestABootHasTheImagesThatQEMUWroteLast(t *testing.T) {
 			r := Recorder{Daemon: Daemon(filepath.Join(dir, "libvirt-sock")), Markers: MarkersIn(dir)}
 			r.Adoptions = AdoptionsOf(r.Daemon, r.Markers)
 			must.Do(t, r.Adoptions.Add(db))
+			must.Do(t, os.WriteFile(filepath.Join(dir, "qemu", "driver.pid"), fmt.Append(nil, os.Getpid()), 0o600))
 			ran := definition("vda=top,mid,base vdb=data")
 			must.Do(t, os.WriteFile(r.statusPath(db.Name), fmt.Appendf(nil, "<domstatus pid='%d'>%s</domstatus>", os.Getpid(), ran), 0o600))
 			must.Do(t, r.NoteEnd(db, ran))

@@ -35,9 +35,26 @@ type lastImages struct {
 	Edition Edition    `json:"edition,omitzero"`  // of the definition, before Disks were read
 	Ended   time.Time  `json:"ended_at,omitzero"` // or when Ferry learned of that
 	Doubt   doubt      `json:"doubt,omitzero"`
+
+	// Unswitched means that no run is known to have left an image behind, as a block copy or a commit does.
+	Unswitched bool `json:"unswitched,omitzero"`
+
+	// Former names the top images of earlier runs on this host. It is kept only while Unswitched holds.
+	Former []string `json:"former,omitzero"`
 }
 
 func (l *lastImages) hasEnded() bool { return !l.Ended.IsZero() }
+
+func (l *lastImages) withTops() []string {
+	if !l.Unswitched {
+		return nil
+	}
+	names := slices.Clone(l.Former)
+	for _, d := range l.Disks {
+		names = append(names, d.Images[0].Name)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
 
 // A doubt says why the guest may have gone on to images that the record lacks.
 type doubt string
@@ -141,12 +158,42 @@ type run struct {
 	Pid    int               `xml:"pid,attr"`
 	State  string            `xml:"state,attr"`
 	Domain libvirtxml.Domain `xml:"domain"`
+	Opened struct {
+		Count int `xml:"index,attr"`
+	} `xml:"nodename"`
 }
 
 func (n run) name() string { return fmt.Sprint(uptime.Boot(), " ", n.Pid, " ", *n.Domain.ID) }
 
 func (r Recorder) statusPath(name string) string {
 	return filepath.Join(r.Daemon.pidFiles(), name+".xml")
+}
+
+// edition is EditionOf as the daemon sees it. One with another /run, as in the lab, has another /etc too.
+func (r Recorder) edition(name string) (Edition, error) {
+	if r.Adoptions.adopted == adoptedInEtc || r.Daemon == DefaultDaemon {
+		return EditionOf(name), nil
+	}
+	root, err := r.Daemon.root()
+	return editionOfFile(root + definitionFile(name)), err
+}
+
+// hasAllItsImages reports whether a run still uses every image that the daemon has numbered for it.
+func (r Recorder) hasAllItsImages(n *run) bool {
+	used := 0
+	for _, drive := range n.Domain.Devices.Disks {
+		layers, _ := r.Daemon.namedLayers(drive)
+		if used += len(layers); len(layers) == 0 && drive.Source != nil && drive.Source.Index != 0 {
+			used++ // an empty drive has a number too
+		}
+	}
+	return used >= n.Opened.Count
+}
+
+// IsUnswitched is for a domain that is about to move. See lastImages.
+func (r Recorder) IsUnswitched(domain Marker) bool {
+	last, _ := r.note(domain, nil) // without a record, that is not known
+	return last != nil && last.Unswitched
 }
 
 // readRun returns nil unless the daemon has launched a QEMU for the domain, and has yet to clean up after it.
@@ -182,19 +229,22 @@ func (r Recorder) NoteEnd(domain Marker, final string) error {
 
 func (r Recorder) note(domain Marker, final *Definition) (*lastImages, error) {
 	return r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
-		edition := EditionOf(domain.Name)
+		edition, errEdition := r.edition(domain.Name)
 		n, err := r.readRun(domain)
-		switch {
+		switch err := cmp.Or(err, errEdition); {
 		case err != nil:
 			return nil, err
 		case n == nil:
 			return r.endUnseen(domain, old, edition), nil
-		case old == nil || old.Run != n.name():
-			old = &lastImages{}
+		case old == nil:
+			old = &lastImages{Unswitched: true}
+		case old.Run != n.name():
+			old = &lastImages{Unswitched: old.Unswitched, Former: old.withTops()}
 		case old.hasEnded():
 			return nil, nil
 		}
-		now := &lastImages{Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition}
+		now := &lastImages{Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition, Former: old.Former}
+		now.Unswitched = old.Unswitched && r.hasAllItsImages(n)
 		drives, identifier := n.Domain.Devices.Disks, newIdentifier(now.User, old)
 		if final == nil {
 			identifier.run = n
@@ -203,7 +253,7 @@ func (r Recorder) note(domain Marker, final *Definition) (*lastImages, error) {
 				now.Doubt = endedInPivot
 			}
 			if !slices.Equal(r.tops(drives), r.tops(final.xml.Devices.Disks)) {
-				drives = final.xml.Devices.Disks // the daemon has failed to save its status
+				drives, now.Unswitched = final.xml.Devices.Disks, false // the daemon has failed to save its status
 			}
 		}
 		now.Disks = identifier.disks(drives, func(drive libvirtxml.DomainDisk) []layer {
@@ -256,7 +306,8 @@ func userOf(pid int) User {
 func (r Recorder) Keep(ctx context.Context, domain Marker) {
 	var noted [2]Edition
 	for ticks := time.Tick(recordInterval); ctx.Err() == nil; <-ticks {
-		now := [2]Edition{EditionOf(domain.Name), editionOfFile(r.statusPath(domain.Name))}
+		edition, _ := r.edition(domain.Name) // Note reads it again
+		now := [2]Edition{edition, editionOfFile(r.statusPath(domain.Name))}
 		if now != noted && r.Note(domain) == nil { // or else the next round tries again
 			noted = now
 		}
@@ -266,7 +317,7 @@ func (r Recorder) Keep(ctx context.Context, domain Marker) {
 // Assume gives a shut-off domain that has no record one of its definition's images.
 func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
 	_, err := r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
-		if old != nil {
+		if old != nil && (old.Run != "" || len(old.Disks) > 0) {
 			return nil, nil
 		}
 		disks := newIdentifier(user, &lastImages{}).disks(d.xml.Devices.Disks, func(drive libvirtxml.DomainDisk) []layer {
@@ -277,9 +328,12 @@ func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
 	return err
 }
 
-// Forget drops a domain's record, because the domain has run elsewhere since, or is to have a new
+// Forget empties a domain's record, because the domain has run elsewhere since, or is to have a new
 // disk. restore puts the record back, in place of any later one.
-func (r Recorder) Forget(id string) (restore func() error, err error) {
+func (r Recorder) Forget(id string, unswitched bool) (restore func() error, err error) {
+	if _, adopted := r.Adoptions.Find(id); !adopted {
+		return func() error { return nil }, nil
+	}
 	replace := func(with []byte) ([]byte, error) {
 		for {
 			text, _ := os.ReadFile(r.path(id)) // swap reads it again
@@ -291,6 +345,7 @@ func (r Recorder) Forget(id string) (restore func() error, err error) {
 			}
 		}
 	}
-	dropped, err := replace(nil)
+	empty, _ := json.Marshal(lastImages{Ended: time.Now(), Unswitched: unswitched}) // of plain fields, so it cannot fail
+	dropped, err := replace(empty)
 	return func() error { _, err := replace(dropped); return err }, err
 }

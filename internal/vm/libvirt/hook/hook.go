@@ -47,7 +47,10 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 	case "stopped":
 		return d.recorder().NoteEnd(d.marker(), string(d.Definition))
 	case "migrate": // the guest brings its own images
-		_, err := d.recorder().Forget(d.UUID)
+		if d.Markers.IsAdmitting(d.UUID) {
+			return nil // its keeper has emptied the record
+		}
+		_, err := d.recorder().Forget(d.UUID, false)
 		return err
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)

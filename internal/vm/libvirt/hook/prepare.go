@@ -30,7 +30,7 @@ func (d Domain) checkBoot() error {
 	if err := d.refuseUnlessConfirmed(); err != nil {
 		return err
 	}
-	if err := d.recorder().CheckBoot(d.marker(), string(d.Definition)); err != nil {
+	if err := d.recorder().CheckStart(d.marker(), string(d.Definition)); err != nil {
 		return fmt.Errorf("%s was not started: %w. %s", d.Name, err, d.recorder().Overrule(d.marker()))
 	}
 	return nil
