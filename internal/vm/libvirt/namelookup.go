@@ -21,7 +21,8 @@ const (
 	lookupPatience, resolverLimit = 2500 * time.Millisecond, 30 * time.Second
 
 	// A lookup is timed up to lookupTries times within lookupTrial, until one takes less than promptLookup.
-	lookupTries, lookupTrial, promptLookup = 5, 2 * lookupPatience, 2 * time.Millisecond
+	// Such a lookup is never refused, since a busy host can take that long to read /etc/hosts.
+	lookupTries, lookupTrial, promptLookup = 5, 2 * lookupPatience, 10 * time.Millisecond
 )
 
 // A NameLookup is how long libvirt takes to look its host's name up.
@@ -63,7 +64,7 @@ func (d Daemon) timeOneLookup(ctx context.Context) (time.Duration, error) {
 // Check fails if the lookup would keep a guest silent for longer than its policy allows.
 func (l NameLookup) Check(policy fleet.Policy) error {
 	took := time.Duration(l)
-	if float64(took) <= lookupShare*float64(policy.MaxSilence) {
+	if took <= promptLookup || float64(took) <= lookupShare*float64(policy.MaxSilence) {
 		return nil
 	}
 	how := fmt.Sprintf("takes %v", took.Round(time.Millisecond))
