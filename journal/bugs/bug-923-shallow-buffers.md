@@ -16,6 +16,19 @@
 **What we tried.** After its first retransmission, a channel set `SO_MAX_PACING_RATE` to 0.7 of its share, in `adjustWindow`. That nearly ended the loss, and cost a fifth more time.
 We did not keep it. By reading, any retransmission sets it off, also on a switch with priorities, where no tenant suffers. It also slows hot passes below the rate by which their moves were admitted.
 
-**Left to try.** Pace only first passes, only while losses go on, and have admission count on that rate.
+**A second try** counted only real losses, which are retransmissions that no D-SACK shows to be needless, and kept that state for the whole host. The drain was the same, with a buffer of 1 ms and 50,000 to 62,000 requests.
+The machine's load was 140 to 170, so the times are rough. The designs ran alternately.
+
+| While losses go on | Requests lost | The drain, s |
+| --- | --- | --- |
+| Nothing changes | 28, 30, 51 | 9.5, 10.0, 9.6 |
+| The windows aim at half the queue, up to three times | 5, 17, 4 | 10.2, 10.8, 10.1 |
+| First passes are paced at 0.7 of their shares | 1, 2, 2 | 10.6, 9.9, 10.2 |
+| Both | 0 | 11.0 |
+
+The windows alone do not end the loss, probably because all channels' least windows together exceed such a buffer. Pacing nearly does, for about a twentieth more time.
+It is not merged. A cut or a faulty cable would set it off too, no admission counts on the lower rate, and it has not been run against the fault tests.
+
+**Left to try.** End the pacing if it does not end the losses, and have admission count on its rate.
 
 **Test.** `TestWindowsFitIntoAShallowBuffer` is marked. It checks the rule, and sends no packet.
