@@ -80,6 +80,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
 | [What a host has plugged and learned](plugged-and-learned.md) | A plain port and a filter's addresses follow the guest, and a manager's port needs a move hook. |
 | [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
+| [The door](door.md) | A relay takes the place of libvirt's socket, and records each change before libvirt hears of it. |
 | [libvirt's hook is a stub](hook-stub.md) | It runs the agent's program for Ferry's domains only, and never fails at `reconnect`. |
 | [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
 | [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |

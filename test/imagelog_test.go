@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -31,7 +30,7 @@ func (h *libvirtHost) rescueFromOldShare() (mend func()) {
 	mend = func() { h.sh("chattr -R -i %s/old", h.behind) }
 	h.t.Cleanup(mend)
 	h.sh("virsh suspend db; chattr -R +i %s/old", h.behind)
-	h.sh("virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; virsh resume db", h.shared)
+	h.sh(roundTheDoor+"virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; virsh resume db", h.shared)
 	return mend
 }
 
@@ -84,25 +83,23 @@ func TestAKeeperWithdrawsALogThatHasMissedAnEntry(t *testing.T) {
 	l, here, _ := newLibvirtLab(t)
 	log := here.adoptOnOldShare()
 	here.kill(here.pids(l.bin)...)
-	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -cs $size %[1]s", log, l.shared)
+	here.sh(roundTheDoor+"size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -cs $size %[1]s", log, l.shared)
 	soon(func() bool { return !here.succeeds("test -e %s", log) })
 	here.powerOff()
 	l.expect(1, "host evacuate r0h0 --fenced")
 	l.expect(3, "vm start db --fenced --lose-state", "may lack the image with its last writes")
 }
 
-// The rest of bug 694. The log is left as storage that fails each write would leave it. The keeper
+// Bug 694. The log is left as storage that fails each write would leave it. The keeper
 // is killed too, since such storage would fail its deletion of the log.
 func TestNoEvacuationTrustsALogThatHasMissedAnEntry(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	log := here.adoptOnOldShare()
 	here.kill(here.pids(l.bin, "ferry-")...)
-	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -s $size %[1]s", log, l.shared)
+	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -cs $size %[1]s", log, l.shared)
 	here.powerOff()
-	bug := knownbug.Expect(t, 694, "its older image")
-	defer bug.End()
 	if l.try("host", "evacuate", "r0h0", "--fenced"); there.succeeds("virsh domblklist db | grep old/db.raw") {
-		bug.Error("the domain has booted from its older image")
+		t.Error("the domain has booted from its older image")
 	}
 }
 

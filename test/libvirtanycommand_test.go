@@ -89,20 +89,20 @@ var tellingCases = []string{
 	"blockresize on the destination at copying",
 	"managedsave on the destination at transferred",
 	"suspend on the destination at committed",
+	"suspend on the source at paused",
+	"suspend on the source at committed",
 }
 
 func TestNoCommandInAMoveLosesTheGuestOrAChange(t *testing.T) {
 	t.Parallel()
 	var telling []commandCase
 	for _, side := range []string{"source", "destination"} {
-		for i, phase := range []trace.Phase{startingQEMU, trace.Copying, trace.Pausing, trace.Paused, trace.Transferred, trace.Committed, trace.Resumed} {
+		for _, phase := range []trace.Phase{startingQEMU, trace.Copying, trace.Pausing, trace.Paused, trace.Transferred, trace.Committed, trace.Resumed} {
 			var others []commandCase
 			for _, command := range virshCommands {
-				switch c, isPaused := (commandCase{command, side, phase}), side == "source" && i >= 3; {
-				case c.name == "suspend" && isPaused: // libvirt confirms it and leaves no trace of it; see bug 270
-				case slices.Contains(tellingCases, c.String()):
+				if c := (commandCase{command, side, phase}); slices.Contains(tellingCases, c.String()) {
 					telling = append(telling, c)
-				default:
+				} else {
 					others = append(others, c)
 				}
 			}

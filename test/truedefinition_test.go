@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -126,11 +125,9 @@ func TestNoEvacuationDropsAnEditThatNoProcessOfFerrysHasSeen(t *testing.T) {
 	here.kill(here.pids(l.bin, "ferry-")...)
 	here.sh("virsh desc db --config --title edited")
 	here.powerOff()
-	bug := knownbug.Expect(t, 641, "without its edit")
-	defer bug.End()
 	evacuated := l.try("host", "evacuate", "r0h0", "--fenced")
 	if evacuated.code == 0 && !strings.Contains(there.sh("virsh desc db --title"), "edited") {
-		bug.Error("the domain has booted without its edit")
+		t.Error("the domain has booted without its edit")
 	}
 }
 

@@ -42,6 +42,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/door"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
@@ -175,6 +176,10 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	measureCopies(node.Metrics, mover.vms)
 	measureEndpoint(node.Metrics, routes)
 
+	intents := doorLedger{self.Name, store, mover.vms, domains}
+	if platform.Keepers == nil {
+		door.Keep(ctx, config.Libvirt, domains.Markers, intents, node.Log)
+	}
 	registration := &registration{rack: self.Rack}
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
@@ -195,7 +200,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 
 	answers := &api{
 		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
-		run: thisRun, boot: boot, disks: mover.disks, writers: mover.writers, identity: node.Identity, pathRate: platform.PathRate,
+		intents: intents, run: thisRun, boot: boot, disks: mover.disks, writers: mover.writers, identity: node.Identity, pathRate: platform.PathRate,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		starts:       newStarts(filepath.Join(node.Data, "term")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,

@@ -30,6 +30,7 @@ import (
 
 // api answers the controller. agent.proto says what each call means.
 type api struct {
+	intents      doorLedger
 	addr         netip.Addr
 	self         string
 	run          agentRun

@@ -38,7 +38,13 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		}
 		return reply(&agentv1.ShowDefinitionResponse{Definition: packDefinition(p, about), StorageHasStalled: about.Stalled}, nil)
 	}
+	includes, err := a.intents.carriedOut(ctx, record.VM.Domain.UUID)
+	if err != nil {
+		return reply[agentv1.ShowDefinitionResponse](nil, err)
+	}
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
+	includes.Version = version
+	p.Includes, p.Gap = includes, a.domains.Daemon.Gap()
 	answer := &agentv1.ShowDefinitionResponse{Version: version}
 	if req.Msg.ToRestart {
 		if err := a.checkRestartable(ctx, record.VM); err != nil {

@@ -74,7 +74,9 @@ func fewRecords(next connect.UnaryFunc) connect.UnaryFunc {
 			allowed = ledgerv1.MaxHostRecords
 		}
 		read, _ := req.Any().(*ledgerv1.ReadRequest)
-		isDocument := func(key string) bool { return strings.HasPrefix(key, ledgerv1.DocumentPrefix) }
+		isDocument := func(key string) bool {
+			return strings.HasPrefix(key, ledgerv1.DocumentPrefix) && key != ledgerv1.IntentsKey(caller.Name)
+		}
 		records := countRecords(req)
 		switch {
 		case records > allowed:

@@ -57,6 +57,27 @@ func TestAHostCannotPadTheLog(t *testing.T) {
 	}
 }
 
+func TestAHostHasItsOwnIntentsAndNoOthers(t *testing.T) {
+	host := storetest.Start(t).Client(pki.Host, "a")
+	intend := func(all ledger.Intents) { all["db"] = fleet.Intent{Edit: "token"} }
+	must.Do(t, host.UpdateIntents(t.Context(), "a", intend))
+	if all := must.Get(host.Intents(t.Context(), "a")); all["db"].Edit != "token" {
+		t.Errorf("the host's intents are %v", all)
+	}
+	for what, err := range map[string]error{
+		"changed another's intents": host.UpdateIntents(t.Context(), "b", intend),
+		"deleted its intents":       host.PutDocument(t.Context(), ledgerv1.IntentsPrefix+"a", nil),
+		"wrote other text":          host.PutDocument(t.Context(), ledgerv1.IntentsPrefix+"a", []byte("null")),
+		"wrote too much": host.UpdateIntents(t.Context(), "a", func(all ledger.Intents) {
+			all["db"] = fleet.Intent{Edit: strings.Repeat("x", ledgerv1.MaxIntentsBytes)}
+		}),
+	} {
+		if !ledger.Denied(err) {
+			t.Errorf("a host %s, with error %v", what, err)
+		}
+	}
+}
+
 func TestAHostAsksForLittleAtATime(t *testing.T) {
 	s := storetest.Start(t)
 	host := s.Client(pki.Host, "a")

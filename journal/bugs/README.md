@@ -149,7 +149,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
-| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
+| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
@@ -318,7 +318,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 630: a `virsh define` on the destination races with Ferry's](bug-630-an-edit-races-with-the-definition.md) | Fixed. |
 | [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | QEMU's own, and only without KVM. |
 | [Bug 640: `--fenced` is believed while the host's kernel answers](bug-640-a-false-fence.md) | Fixed. |
-| [Bug 641: an evacuated domain lacks a confirmed edit](bug-641-an-unsaved-edit.md) | Open, in part. |
+| [Bug 641: an evacuated domain lacks a confirmed edit](bug-641-an-unsaved-edit.md) | Fixed. |
 | [Bug 650: a canary is reopened before its reboot](bug-650-a-late-reboot.md) | Fixed. |
 | [Bug 651: a firewall hides a live host](bug-651-a-firewall-hides-a-live-host.md) | Fixed. |
 | [Bug 660: a transient domain boots with an older TPM](bug-660-an-older-tpm.md) | Fixed. |
@@ -351,7 +351,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 | [Bug 692: an earlier rollout keeps the present one from being put back](bug-692-an-earlier-rollout-comes-back.md) | Fixed. |
 | [Bug 693: one lab's move refuses another lab's domain of that name](bug-693-labs-share-a-barrier.md) | Fixed. |
-| [Bug 694: an evacuation trusts a log that QEMU could not write](bug-694-a-log-that-cannot-be-written.md) | Open, in part. |
+| [Bug 694: an evacuation trusts a log that QEMU could not write](bug-694-a-log-that-cannot-be-written.md) | Fixed. |
 | [Bug 695: the log of images ties a domain to a share that it has left](bug-695-a-log-on-a-share-that-was-left.md) | Fixed. |
 | [Bug 696: a prepared drain moves VMs to a host whose tunnel has since broken](bug-696-a-tunnel-breaks-after-a-preparation.md) | Fixed. |
 | [Bug 697: `ferry vm stop` misses a domain that libvirt has just started](bug-697-a-stop-misses-a-domain.md) | Fixed. |

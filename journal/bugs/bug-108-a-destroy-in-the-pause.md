@@ -16,3 +16,5 @@ We see no fix for that. Both wishes reach the source as the same signal, and lib
 **An independent review** repeated the first case, held the pause until libvirt had sent SIGKILL, and killed the keeper or libvirtd after the command. The guest never ran on the destination. If libvirtd dies, the command fails, QEMU still ends, and the domain is `lost`.
 
 **Tests.** `TestADomainThatIsDestroyedInThePauseRunsNowhere`.
+
+**The rest is closed by [the door](../door.md).** A destroy after the release still ends only the old copy, but now fails and names the new host (`TestADestroyThatEndsOnlyTheOldCopyIsNotConfirmed`).

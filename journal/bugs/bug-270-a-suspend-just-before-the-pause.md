@@ -22,3 +22,5 @@ A failed migration makes its disks active again without running the guest, so a 
 A run with such a suspend and a run without one are therefore the same to every other program, and the second must end with a running guest. No design outside libvirt can treat them differently.
 
 **Tests.** `TestASuspendJustBeforeThePauseOutlastsTheDeathOfTheKeeperAndLibvirt` and `TestAMigrationCompletesOnlyIfItHasStoppedTheGuestItself`.
+
+**A suspend in the pause itself** is closed by [the door](../door.md). It ends the attempt, or waits for the handover and then fails. `TestNoCommandInAMoveLosesTheGuestOrAChange` no longer leaves those cases out.

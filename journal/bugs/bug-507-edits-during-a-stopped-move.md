@@ -25,3 +25,6 @@ That would have lost the change just as silently.
 ## The test
 
 `TestNoEditOfAStoppedDomainIsLostInItsMove` failed without the fix, in one run.
+
+**[The door](../door.md) closes the first of those two cases.** It holds each change back from the reading of the flags until the domain has been undefined. No test aims at that instant.
+Its first version refused the flag for as long as edits are barred, which failed the test above: that needs the flag to be carried.

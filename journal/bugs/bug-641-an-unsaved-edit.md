@@ -19,3 +19,5 @@ It does not write one, since two writers would need a lock, and it polls because
 **Tests.** `TestNoEvacuationDropsAnEditThatTheLedgerHasMissed` and `TestNoEvacuationDropsAnEditThatNoAgentHasSeen`. `TestNoEvacuationDropsAnEditThatNoProcessOfFerrysHasSeen` is marked, and shows the rest.
 
 Each new test has passed one to three times on a loaded machine, with QEMU 7.2 and without KVM.
+
+**Closed by [the door](../door.md).** An edit now leaves an intent in the ledger, or withdraws the note on shared storage, before libvirt hears of it. If neither is possible it is refused. `TestNoEvacuationDropsAnEditThatNoProcessOfFerrysHasSeen` has lost its mark; see also `TestNoChangeIsMadeThatNothingCanRecord` and `TestAnIntentOutlivesItsHost`.

@@ -1,6 +1,6 @@
 # Bug 694: an evacuation trusts a log that QEMU could not write
 
-**Open, in part.** An independent review of the fix of [bug 321](bug-321-an-unseen-snapshot.md) found it.
+**Fixed.** An independent review of the fix of [bug 321](bug-321-an-unseen-snapshot.md) found it.
 
 **How it showed.** A share refused writes, after `chattr -R +i` on its server, and the agent was down. The operator rescued the disk with `blockcopy --pivot`.
 The host died, the share was mended, and the evacuation booted the old image.
@@ -22,3 +22,5 @@ so the survivors see the same bytes with and without the pivot. Only a second sh
 
 **Tests.** `TestNoEvacuationTrustsALogThatWasWriteProtected` failed without the fix, and the review's script passes with it. `TestAKeeperWithdrawsALogThatHasMissedAnEntry` failed without the keeper's part.
 `TestNoEvacuationTrustsALogThatHasMissedAnEntry` is marked, and imitates the rest.
+
+**Closed by [the door](../door.md).** A switch of images now leaves an intent in the ledger, or deletes the log, before libvirt hears of it. If neither is possible it is refused. `TestNoEvacuationTrustsALogThatHasMissedAnEntry` has lost its mark; see also `TestNoChangeIsMadeThatNothingCanRecord` and `TestAnIntentOutlivesItsHost`.

@@ -99,6 +99,9 @@ func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
 	if d.described != version {
 		return
 	}
+	if !d.needsLog && d.UUID != "" {
+		_ = h.config.Domains.Daemon.Door().NoteStays(d.UUID, true) // or else its changes wait for the ledger
+	}
 	if err := h.config.Domains.Adoptions().NoteSaved(d.log); err != nil {
 		h.config.Log.Warn("cannot give up the domain's earlier image log", "vm", name, "error", err)
 	}
@@ -106,7 +109,7 @@ func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
 
 // DescribeDomain returns what another host needs in order to boot a domain. The version is good even after an error.
 func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Portable, about libvirt.Portability, version uint64, err error) {
-	version = h.versionOf(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID})
+	version = h.VersionOf(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID})
 	if c, _ := h.Find(vm.Name); c != nil {
 		h.noteIfRunning(c)
 	}
@@ -117,6 +120,9 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
 			d.files, d.isStale = p.Media(), p.StaleImage != ""
 		})
+		if needsLog {
+			err = h.config.Domains.Daemon.Door().NoteStays(vm.Domain.UUID, false)
+		}
 		if needsLog && log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
 		}
@@ -126,7 +132,13 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 	return p, about, version, err
 }
 
-func (h *Host) versionOf(m libvirt.Marker) uint64 {
+// OfferAgain has a domain's definition saved again, whether or not its files have changed.
+func (h *Host) OfferAgain(name string) {
+	h.definitions.edit(name, func(d *definitionState) { d.savedAt = time.Time{} })
+}
+
+// VersionOf returns a hash that changes whenever the domain's definition is likely to have changed.
+func (h *Host) VersionOf(m libvirt.Marker) uint64 {
 	domains := h.config.Domains
 	return domains.Daemon.Version(m, domains.Adoptions(), h.definitions.get(m.Name).nvramPath)
 }
@@ -193,7 +205,7 @@ func (h *Host) keepWatchingDefinitions() {
 				_ = domains.Adoptions().Confirm(m) // the move's marker holds the domain back instead
 			}
 			kept, held := moving || domains.Holds(m.Name), !domains.Adoptions().IsConfirmed(m.UUID)
-			version := h.versionOf(m)
+			version := h.VersionOf(m)
 			h.definitions.edit(m.Name, func(d *definitionState) {
 				if d.Marker, d.version, d.held, d.idleRounds = m, version, held, d.idleRounds+1; kept {
 					d.idleRounds = 0
@@ -232,7 +244,7 @@ func (h *Host) keepCheckingImageLogs() {
 		shares, _ := disk.ListShares() // without the list, this round may wait for one
 		for _, m := range h.config.Domains.Adoptions().All() {
 			if d := h.definitions.get(m.Name); d.isStale || d.log.IsSpoilt() || d.log.HasChangedImage(d.files, shares) || d.needsLog && d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
-				h.definitions.edit(m.Name, func(d *definitionState) { d.savedAt = time.Time{} })
+				h.OfferAgain(m.Name)
 			}
 		}
 	}

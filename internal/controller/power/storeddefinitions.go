@@ -92,7 +92,10 @@ func (d *Driver) fallBackOnStored(ctx context.Context, p *pursuit, isGone bool) 
 	case isGone && p.vm.Stale && d.Fleet.Recovery().ForgotSince(vm.Incarnation):
 		loss = "any change to its definition since the store's backup"
 	}
-	return definition, loss, mustStay, nil
+	if isGone {
+		mustStay, err = d.findUnsavedChange(ctx, p, definition)
+	}
+	return definition, loss, mustStay, err
 }
 
 // refreshFirmware gives the ledger's copy the UEFI variables and the TPM that the domain has left on its host.

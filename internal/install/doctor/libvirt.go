@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/door"
 )
 
 // examineLibvirt checks that the agent's setting leads to the libvirt that runs this host's domains,
@@ -37,5 +38,18 @@ func examineLibvirt(ctx context.Context, daemon libvirt.Daemon, markers libvirt.
 	if errors.Is(err, libvirt.ErrNoAnswer) && len(running) == 0 {
 		err = warning{err}
 	}
-	return []Finding{finding("libvirt", "obeys Ferry's hook", err)}
+	return []Finding{finding("libvirt", "obeys Ferry's hook", err), examineDoor(daemon, markers)}
+}
+
+// examineDoor warns if a domain could be changed without Ferry's hearing of it.
+// A host with no adopted domain needs no door yet, as before its agent first starts.
+func examineDoor(daemon libvirt.Daemon, markers libvirt.Markers) Finding {
+	err := door.Examine(daemon)
+	if gap := daemon.Gap(); err == nil && gap != "" && len(libvirt.AdoptionsOf(daemon, markers).All()) > 0 {
+		err = errors.New(gap)
+	}
+	if err != nil {
+		err = warnf("%v. This host still drains, but if it dies, its domains boot elsewhere only with `ferry vm start --new-disk`", err)
+	}
+	return finding("door", "can hear of each change to a domain", err)
 }

@@ -35,6 +35,16 @@ const MaxChanges = 512
 // and a TPM's keys, so the store shows it to no viewer, reflector or host.
 const DefinitionPrefix = "definition/"
 
+// IntentsPrefix and a host's name are that of the one document that the host may read and write.
+// MaxIntentsBytes leaves room for about 1,000 domains.
+const (
+	IntentsPrefix   = "intents/"
+	MaxIntentsBytes = 128 << 10
+)
+
+// IntentsKey is the key of that document.
+func IntentsKey(host string) string { return DocumentPrefix + IntentsPrefix + host }
+
 // MaxWriteBytes bounds one Write: a full batch of large VM records.
 const MaxWriteBytes = 4 << 20
 

@@ -155,12 +155,25 @@ func (e edit) check(self *pki.Identity, caller pki.Peer, incarnation string) err
 		return nil
 	case caller.Role != pki.Host:
 		return fmt.Errorf("a %s may only read", caller.Role)
+	case e.key == ledgerv1.IntentsKey(caller.Name) && len(e.value) > 0:
+		return checkIntents(e.value)
 	case e.vm.next != nil:
 		return errors.Join(checkEncoding(e.value, e.vm.next), checkVM(self, caller.Name, e.vm, incarnation))
 	case e.host.next != nil:
 		return errors.Join(checkEncoding(e.value, e.host.next), checkHost(caller.Name, e.host))
 	}
 	return errors.New("a host may write only its own record and those of its VMs, and may delete nothing")
+}
+
+func checkIntents(value []byte) error {
+	if len(value) > ledgerv1.MaxIntentsBytes {
+		return fmt.Errorf("a host's intents take at most %d bytes", ledgerv1.MaxIntentsBytes)
+	}
+	var intents ledger.Intents
+	if json.Unmarshal(value, &intents) != nil || intents == nil {
+		return errors.New("the record is no set of intents")
+	}
+	return nil
 }
 
 // checkEncoding requires the one encoding that package ledger produces. A swap

@@ -18,7 +18,10 @@ import (
 type carriedReboot struct {
 	Pending bool `json:"pending,omitzero"`
 
-	// Lapses is zero until the guest has run a guest agent here, through which `virsh shutdown` would go unheard.
+	// Shutdowns is the door's count when the guest arrived. Another drops the note.
+	Shutdowns int64 `json:"shutdowns,omitzero"`
+
+	// Lapses is zero unless `virsh shutdown` could go unheard: round the door, and through a guest agent.
 	Lapses time.Time `json:"lapses,omitzero"`
 }
 
@@ -27,16 +30,20 @@ func (r carriedReboot) isPending(now time.Time) bool {
 }
 
 // besideGuestAgent returns the note of a guest whose agent runs.
-func (r carriedReboot) besideGuestAgent(now time.Time) carriedReboot {
-	if r.Pending && r.Lapses.IsZero() {
+func (r carriedReboot) besideGuestAgent(now time.Time, doorHearsAll bool) carriedReboot {
+	if r.Pending && !doorHearsAll && r.Lapses.IsZero() {
 		r.Lapses = now.Add(rebootMemory)
 	}
 	return r
 }
 
+func (n note) carriesReboot() bool {
+	return n.Reboot.isPending(time.Now()) && n.counted(libvirt.ShutdownOrder) == n.Reboot.Shutdowns
+}
+
 // owesReboot reports whether libvirt or the keeper has the note.
 func (n note) owesReboot() bool {
-	return n.Config.Daemon.OwesReboot(n.Spec.Name) || n.Reboot.isPending(time.Now())
+	return n.Config.Daemon.OwesReboot(n.Spec.Name) || n.carriesReboot()
 }
 
 // offerReboot fails if the destination could not finish a reboot that is pending.
@@ -52,7 +59,9 @@ func (n note) offerReboot(offer *libvirt.Offer) error {
 // then knows by itself whether that was for a reboot or a shutdown. Only tend calls it.
 func (k *domainKeeper) watchReboot(now situation) {
 	if now.Reboot.Pending && now.Reboot.Lapses.IsZero() && now.Config.Daemon.RunsGuestAgent(now.Spec.Name) {
-		_ = k.lockAndEdit(func(n *note) { n.Reboot = n.Reboot.besideGuestAgent(time.Now()) }) // or else the next round does
+		if next := now.Reboot.besideGuestAgent(time.Now(), now.Config.Daemon.Gap() == ""); next != now.Reboot {
+			_ = k.lockAndEdit(func(n *note) { n.Reboot.Lapses = next.Lapses }) // or else the next round does
+		}
 	}
 	if !now.Reboot.Pending || now.daemon == nil || now.daemon == k.rebootWatch {
 		return
@@ -78,7 +87,7 @@ func (c *Copy) DropReboot() error {
 
 // finishReboot is for a domain that has ended. It fails only if trying again may boot that.
 func (k *domainKeeper) finishReboot(now situation) error {
-	if !now.Reboot.isPending(time.Now()) {
+	if !now.carriesReboot() {
 		return nil
 	}
 	if now.daemon == nil {

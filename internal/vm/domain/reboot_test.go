@@ -1,10 +1,12 @@
 package domain
 
 import (
+	"os"
 	"testing"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 func TestMovesWaitForARebootButNotForEver(t *testing.T) {
@@ -40,10 +42,10 @@ func TestACarriedRebootLapsesOnlyWhereAShutdownCouldGoUnheard(t *testing.T) {
 		want  bool
 	}{
 		{carriedReboot{}, 0, false},
-		{carriedReboot{}.besideGuestAgent(arrived), 0, false},
+		{carriedReboot{}.besideGuestAgent(arrived, false), 0, false},
 		{pending, 1000 * time.Hour, true},
-		{pending.besideGuestAgent(arrived), rebootMemory - time.Second, true},
-		{pending.besideGuestAgent(arrived), 1000 * time.Hour, false},
+		{pending.besideGuestAgent(arrived, false), rebootMemory - time.Second, true},
+		{pending.besideGuestAgent(arrived, false), 1000 * time.Hour, false},
 	} {
 		if got := test.note.isPending(arrived.Add(test.after)); got != test.want {
 			t.Errorf("%v after the arrival of %+v, a reboot is pending: %v", test.after, test.note, got)
@@ -52,11 +54,14 @@ func TestACarriedRebootLapsesOnlyWhereAShutdownCouldGoUnheard(t *testing.T) {
 }
 
 func TestAGuestAgentCostsNoGuestItsReboot(t *testing.T) {
-	bug := knownbug.Expect(t, 144, "stays shut off")
-	defer bug.End()
-	arrived := time.Now()
-	if !(carriedReboot{Pending: true}).besideGuestAgent(arrived).isPending(arrived.Add(time.Hour)) {
-		bug.Error("a guest that obeys an hour after its move stays shut off")
+	daemon := libvirt.Daemon(t.TempDir() + "/libvirt-sock")
+	must.Do(t, os.Mkdir(string(daemon.Door()), 0o700))
+	n := note{Config: Config{Daemon: daemon}, Reboot: carriedReboot{Pending: true}.besideGuestAgent(time.Now().Add(-2*rebootMemory), true)}
+	if !n.carriesReboot() {
+		t.Error("a guest that obeys hours after its move stays shut off")
+	}
+	if must.Do(t, daemon.Door().Count(n.Spec.Domain.UUID, libvirt.ShutdownOrder)); n.carriesReboot() {
+		t.Error("a guest that is shut down through its agent boots again")
 	}
 }
 

@@ -110,7 +110,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 		n.Loaded, n.Unsettled, n.Disks = true, true, disks
 		n.Owed.Marker = true
 		n.Job, n.Unflushed = jobOpen, firmware
-		n.Reboot = carriedReboot{Pending: offer.OwesReboot}
+		n.Reboot = carriedReboot{Pending: offer.OwesReboot, Shutdowns: n.counted(libvirt.ShutdownOrder)}
 	})
 }
 

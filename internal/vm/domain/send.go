@@ -46,6 +46,8 @@ type sending struct {
 	stops     stopWatcher
 	suspended bool // by an operator; see suspend.go
 
+	suspendOrders int64 // the door's count when stream was set
+
 	failure error
 }
 
@@ -56,6 +58,7 @@ func (k *domainKeeper) abortSending(cause error) {
 		return
 	}
 	s.failure = cause
+	k.heedSuspendOrders(s)
 	if s.stream != nil {
 		k.cutting = s
 		go k.cutStream(s, k.note)
@@ -161,7 +164,10 @@ func (k *domainKeeper) performAndSeal(s *sending, job *libvirt.Conn, n note, coo
 	if err := k.seal(s, job, n); err != nil {
 		return err
 	}
-	k.update(func() { s.sealed = true })
+	k.update(func() {
+		k.heedSuspendOrders(s)
+		s.sealed = s.failure == nil
+	})
 	return nil
 }
 
@@ -401,6 +407,7 @@ func (k *domainKeeper) passStream(s *sending, conn *net.UnixConn, err error) {
 		return
 	}
 	if err == nil {
+		s.suspendOrders = k.note.counted(libvirt.SuspendOrder)
 		s.stream, err = conn.File()
 	}
 	if err == nil {

@@ -297,6 +297,11 @@ func (c Config) Undefine(ctx context.Context, vm fleet.Spec, move fleet.Move) er
 		if err := cmp.Or(c.keepDeparted(daemon, vm), err); err != nil && !virt.IsNotFound(err) {
 			return err
 		}
+		lift, err := c.Daemon.Door().BarChanges(vm.Domain.UUID) // so that the flags are the last
+		if err != nil {
+			return err
+		}
+		defer lift()
 		flags, err := daemon.Autostart(domain)
 		if err == nil {
 			text, _ := json.Marshal(lastFlags{move.ID, flags}) // of plain fields, so it cannot fail

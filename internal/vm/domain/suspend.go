@@ -91,6 +91,18 @@ func (k *domainKeeper) keepSuspended(s *sending) {
 	}
 }
 
+// heedSuspendOrders keeps a suspend that has passed the door during the attempt. libvirt confirms
+// one that comes in the move's pause, and does nothing. The caller holds the lock.
+func (k *domainKeeper) heedSuspendOrders(s *sending) {
+	if s.stream != nil && k.note.counted(libvirt.SuspendOrder) != s.suspendOrders {
+		k.keepSuspended(s)
+	}
+}
+
+func (n note) counted(order libvirt.Order) int64 {
+	return n.Config.Daemon.Door().Counted(n.Spec.Domain.UUID, order)
+}
+
 // suspendForMove is how the keeper stops a guest that is to run again.
 func (k *domainKeeper) suspendForMove(now situation) error {
 	k.update(func() { k.stoppedGuest = true })

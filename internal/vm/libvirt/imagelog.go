@@ -146,7 +146,7 @@ func (h thisHost) checkImagesAreLatest(p Portable, d *Definition, fromEarlierHos
 	case p.Log.Mark == "":
 		doubt = "its QEMU kept no log of the images that it opened: " + cmp.Or(p.Log.Failure, "none was asked for")
 	case errors.Is(err, os.ErrNotExist):
-		doubt = p.Log.Path + " is gone, so it may have been started again, or switched images, since its definition was saved"
+		doubt = p.Log.Path + " is gone, so it may have been started again, or switched to another image, since its definition was saved"
 	case err != nil:
 		doubt = err.Error()
 	case mark != p.Log.Mark:

@@ -60,7 +60,11 @@ func (d Daemon) IsAbsent() bool {
 }
 
 func (d Daemon) connect(ctx context.Context) (_ net.Conn, first error) {
-	for _, path := range d.sockets() {
+	paths := d.sockets()
+	if d.Door().StandsAt(d.Entrance()) {
+		paths = []string{d.Door().Inner()}
+	}
+	for _, path := range paths {
 		conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
 		if err == nil {
 			return conn, nil

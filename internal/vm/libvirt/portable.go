@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -44,6 +45,11 @@ type Portable struct {
 
 	// StaleImage is the refusal of Recorder.CheckBoot on the domain's host, if any. No host then boots it without --new-disk.
 	StaleImage string `json:"stale_image,omitzero"`
+
+	// Includes is the last change through the door that the definition is known to have. Gap is
+	// Daemon.Gap: if it is set, a later change may have left no intent.
+	Includes fleet.Intent `json:"includes,omitzero"`
+	Gap      string       `json:"gap,omitzero"`
 }
 
 // A Portability says what stands in the way of booting a domain on another host.
@@ -271,6 +277,7 @@ func (d Daemon) Version(domain Marker, a Adoptions, nvramPath string) uint64 {
 	// The daemon numbers the images that it has QEMU open, and lists its block jobs.
 	status, _ := os.ReadFile(filepath.Join(d.pidFiles(), name+".xml")) // the domain may be shut off
 	fmt.Fprintf(sum, "%s", imagesInStatus.FindAll(status, -1))
+	fmt.Fprint(sum, d.Gap())
 	return sum.Sum64()
 }
 

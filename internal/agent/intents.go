@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// startCheckTimeout is how long `virsh start` waits for a store that is down. It is a guess.
+const startCheckTimeout = time.Second
+
+// A doorLedger is the door's way to the ledger. See door.Agent.
+type doorLedger struct {
+	self    string
+	store   *ledger.Client
+	vms     *localvm.Host
+	domains domain.Config
+}
+
+func (w doorLedger) Intend(ctx context.Context, d libvirt.Marker, switchesImages bool) error {
+	const tokenLength = 12 // 60 bits
+	token := rand.Text()[:tokenLength]
+	defer w.vms.OfferAgain(d.Name) // even a write that has failed may have been made
+	return w.store.UpdateIntents(ctx, w.self, func(all ledger.Intents) {
+		maps.DeleteFunc(all, func(id string, _ fleet.Intent) bool {
+			_, isAdopted := w.domains.Adoptions().Find(id)
+			return !isAdopted
+		})
+		next := fleet.Intent{Edit: token, Switch: all[d.UUID].Switch}
+		if switchesImages {
+			next.Switch = token
+		}
+		all[d.UUID] = next
+	})
+}
+
+// Settle leaves the intent open while another change is under way. One that begins meanwhile makes the swap fail.
+func (w doorLedger) Settle(ctx context.Context, d libvirt.Marker) error {
+	defer w.vms.OfferAgain(d.Name)
+	return w.store.UpdateIntents(ctx, w.self, func(all ledger.Intents) {
+		if last, found := all[d.UUID]; found && !w.domains.Daemon.Door().IsChanging(d.UUID) {
+			last.Version = w.vms.VersionOf(d)
+			all[d.UUID] = last
+		}
+	})
+}
+
+func (w doorLedger) AwaitOwner(ctx context.Context, d libvirt.Marker) (other string, err error) {
+	for ok := true; ok; ok = wait.For(ctx, arrivalInterval) {
+		switch record, err := w.store.VM(ctx, d.Name); {
+		case err != nil:
+			return "", err
+		case record.VM.Domain.UUID != d.UUID:
+			return "", nil
+		case record.VM.Host != w.self:
+			return record.VM.Host, nil
+		case !record.VM.Move.UnderWay():
+			return "", nil
+		}
+	}
+	return "", ctx.Err()
+}
+
+func (w doorLedger) FindRunner(ctx context.Context, d libvirt.Marker) (other string, err error) {
+	for ok := true; ok; ok = wait.For(ctx, arrivalInterval) {
+		runner, err := w.runnerOf(ctx, d)
+		if err != nil {
+			break // the last answer stands
+		}
+		if other = runner; other == "" {
+			break
+		}
+	}
+	return other, nil
+}
+
+// runnerOf is empty unless the ledger has the domain running on another host, which is not down.
+// libvirt's hook sees to the two hosts of a move.
+func (w doorLedger) runnerOf(ctx context.Context, d libvirt.Marker) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, startCheckTimeout)
+	defer cancel()
+	record, err := w.store.VM(ctx, d.Name)
+	vm := record.VM
+	if err != nil || vm.Domain.UUID != d.UUID || vm.Stopped || vm.Host == w.self || vm.Move.UnderWay() && vm.Move.To == w.self {
+		return "", err
+	}
+	if host, err := w.store.Host(ctx, vm.Host); err != nil || host.Down {
+		return "", err
+	}
+	return vm.Host, nil
+}
+
+// carriedOut returns an intent that a description of the domain includes, if it begins afterwards.
+func (w doorLedger) carriedOut(ctx context.Context, id string) (fleet.Intent, error) {
+	ctx, cancel := context.WithTimeout(ctx, localvm.StoreTimeout)
+	defer cancel()
+	all, err := w.store.Intents(ctx, w.self)
+	if ledger.Denied(err) || w.domains.Daemon.Door().IsChanging(id) { // a store of the last release has no intents
+		return fleet.Intent{}, nil
+	}
+	return all[id], err
+}

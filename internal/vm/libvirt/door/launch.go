@@ -1,0 +1,131 @@
+package door
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/cores"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is the agent's part in keeping a door at libvirt's socket.
+
+// restartLoop holds the listener, so clients queue while it replaces a door that has died. File 4 is
+// the binary, which an upgrade may have removed since.
+const restartLoop = `until (exec -a ` + processName + ` /proc/self/fd/4 "$@"); do sleep 0.05; done`
+
+// Keep starts a door of this binary, and returns once that has had time to stand. An earlier door
+// ends when its last client has left. Until ctx ends, Keep starts another door whenever the host
+// has libvirt and none. Doors outlive the caller.
+func Keep(ctx context.Context, daemon libvirt.Daemon, markers libvirt.Markers, agent Agent, log *slog.Logger) {
+	var socket string
+	var warned bool
+	stopAnswering := func() {}
+	renew := func() {
+		if _, err := os.Stat(filepath.Dir(string(daemon))); daemon == "" || err != nil || isListening(socket) {
+			return
+		}
+		stopAnswering()
+		answering, stop := context.WithCancel(ctx)
+		stopAnswering = stop
+		err := cmp.Or(os.MkdirAll(string(daemon.Door()), 0o700), answerDoors(answering, daemon.Door(), agent))
+		if err == nil {
+			socket, err = launch(daemon, markers, func(pid int) error { return detach(ctx, pid) })
+		}
+		if err != nil && !warned {
+			log.Warn("cannot start the door at libvirt's socket", "error", err)
+		}
+		warned = err != nil
+	}
+	if renew(); socket != "" {
+		awaitStanding(daemon)
+	}
+	go func() {
+		for wait.For(ctx, renewalInterval) {
+			renew()
+		}
+	}()
+}
+
+func isListening(socket string) bool {
+	conn, err := net.Dial("unix", socket)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+// Start is for a host that is booting. It starts a door in the caller's cgroup, so that no client
+// of libvirt's connects before there is one, and returns once that has had time to stand.
+func Start(daemon libvirt.Daemon, markers libvirt.Markers) error {
+	if err := os.MkdirAll(string(daemon.Door()), 0o700); err != nil {
+		return err
+	}
+	_, err := launch(daemon, markers, func(int) error { return nil })
+	if err == nil {
+		awaitStanding(daemon)
+	}
+	return err
+}
+
+func awaitStanding(daemon libvirt.Daemon) {
+	awaitWhile(startTimeout, func() bool { return daemon.HasSocket() && daemon.Gap() != "" })
+}
+
+// launch starts a door, and returns its socket. place is given the first process before that starts any other.
+func launch(daemon libvirt.Daemon, markers libvirt.Markers, place func(pid int) error) (socket string, err error) {
+	files := daemon.Door()
+	var last int
+	if all := files.Sockets(); len(all) > 0 {
+		_, _ = fmt.Sscanf(filepath.Base(all[len(all)-1]), libvirt.DoorSocketPrefix+"%d", &last) // as written below
+	}
+	socket = files.Path(fmt.Sprintf("%s%08d", libvirt.DoorSocketPrefix, last+1))
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: socket})
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	inherited, errListener := listener.File()
+	defer inherited.Close()
+	binary, errBinary := os.Open("/proc/self/exe")
+	defer binary.Close()
+	log, errLog := os.OpenFile(files.Path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	defer log.Close()
+	if err := cmp.Or(errListener, errBinary, errLog); err != nil {
+		return "", err
+	}
+	// The loop begins when its input ends.
+	cmd := exec.Command("/bin/bash", "-c", "read; "+restartLoop, "restarter", string(daemon), string(markers))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = log, []*os.File{inherited, binary}, &unix.SysProcAttr{Setsid: true}
+	detached, err := cmd.StdinPipe()
+	if err == nil {
+		err = cores.Start(cmd)
+	}
+	if err != nil {
+		return "", err
+	}
+	defer detached.Close()
+	go func() { _ = cmd.Wait() }() // the next renewal finds out
+	listener.SetUnlinkOnClose(false)
+	return socket, place(cmd.Process.Pid)
+}
+
+func detach(ctx context.Context, pid int) error {
+	return cgroup.Detach(ctx, cgroup.Group{
+		Name:        fmt.Sprint(processName, "-", pid),
+		Description: "Ferry's door at libvirt's socket",
+		Pids:        []int{pid},
+		Stop:        cgroup.Stop{Signal: unix.SIGTERM, Timeout: stopTimeout},
+	})
+}
