@@ -310,8 +310,11 @@ func (b *Backup) catchUp(ctx context.Context, state *recovery.State, incarnation
 		if err := b.putBackAbsences(ctx, *state); err != nil {
 			return err
 		}
+		if err := b.repeatDeletions(ctx, *state); err != nil {
+			return err
+		}
 		state.CompareBackup(b.memory.Checkpoint, b.isRecorded)
-		if b.register != nil && b.memory.Count > 0 && !state.Completed && !slices.Contains(state.Unimported, b.self) {
+		if b.register != nil && b.memory.Count > 0 && !state.Completed && !slices.Contains(state.Unimported, b.self) && !slices.Contains(state.Imported, b.self) {
 			state.Unimported = append(state.Unimported, b.self)
 		}
 	}

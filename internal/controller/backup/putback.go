@@ -42,7 +42,7 @@ const (
 
 // mayImport reports whether it is this controller's turn to put VMs back.
 func (b *Backup) mayImport(state recovery.State) bool {
-	return state.Importing && slices.Contains(state.Unimported, b.self)
+	return b.register != nil && state.Importing && slices.Contains(state.Unimported, b.self)
 }
 
 // Complete ends the recovery if all hosts have reported, once the controllers have restored the
@@ -114,7 +114,7 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 	}
 	_, err = b.Update(ctx, func(next *recovery.State) {
 		if next.Incarnation == state.Incarnation && next.Importing {
-			next.Unimported = slices.DeleteFunc(next.Unimported, func(name string) bool { return name == b.self })
+			next.NoteImport(b.self, lastDeletion)
 		}
 	})
 	return err

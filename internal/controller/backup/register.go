@@ -30,19 +30,23 @@ type register struct {
 
 	lines        int // zero until the log is known to be sound
 	lastDeletion int64
+	incarnation  string
+	tombstones   int // how many of the lines were written as such
 	failed       time.Time
 
 	held recovery.Backup // what the log has; kept only while the store recovers
 }
 
-// A line is one step of the log, and has one field.
+// A line is one step of the log.
 type line struct {
 	VM      *fleet.VM   `json:"vm,omitzero"`
 	Speaker *fleet.Host `json:"speaker,omitzero"`
 	Gone    string      `json:"gone,omitzero"`
+	Serial  *int64      `json:"serial,omitzero"` // makes Gone a tombstone, in a log that has no line for the VM
 
 	// LastDeletion is the state's. The lines above it have no VM that was deleted by then.
 	LastDeletion *int64 `json:"last_deletion,omitzero"`
+	Incarnation  string `json:"incarnation,omitzero"` // of the store whose records those lines follow
 }
 
 // work waits for a task no longer than timeout, and begins no other until that one has ended.
@@ -123,7 +127,7 @@ func (r *register) saveSettings(state recovery.State) {
 			return
 		}
 		r.held = parseRegister(text)
-		r.lastDeletion = r.held.LastDeletion
+		r.lastDeletion, r.incarnation = r.held.LastDeletion, r.held.Incarnation
 	}
 	changed := false
 	for _, vm := range changes.VMs {
@@ -135,7 +139,7 @@ func (r *register) saveSettings(state recovery.State) {
 	if !changed {
 		return
 	}
-	var lines []line
+	lines := tombstoneLines(r.held.Tombstones)
 	for _, speaker := range fleet.InOrder(r.held.Speakers) {
 		lines = append(lines, line{Speaker: &speaker})
 	}
@@ -148,11 +152,16 @@ func (r *register) saveSettings(state recovery.State) {
 
 func (r *register) save(state recovery.State) {
 	r.held = recovery.Backup{}
-	changes, current := r.fleet.TakeChanges(state.Incarnation, func(vms int) bool { return r.lines == 0 || r.lines > 2*vms+spareLines })
+	changes, current := r.fleet.TakeChanges(state.Incarnation, func(vms int) bool { return r.lines == 0 || r.lines > 2*vms+r.tombstones+spareLines })
 	if !current {
 		return
 	}
 	var lines []line
+	if changes.All {
+		lines = tombstoneLines(r.tombstonesToKeep(state.Incarnation, changes.VMs))
+		r.tombstones = len(lines)
+	}
+	r.incarnation = state.Incarnation
 	for _, name := range changes.Deleted {
 		lines = append(lines, line{Gone: name})
 	}
@@ -175,7 +184,7 @@ func (r *register) save(state recovery.State) {
 }
 
 func (r *register) write(write func([]byte) error, lines []line) {
-	lines = append(lines, line{LastDeletion: &r.lastDeletion})
+	lines = append(lines, line{LastDeletion: &r.lastDeletion, Incarnation: r.incarnation})
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	for _, l := range lines {
@@ -206,7 +215,7 @@ func (r *register) load() (recovery.Backup, error) {
 
 // parseRegister reads no further than a damaged line.
 func parseRegister(text []byte) recovery.Backup {
-	kept := recovery.Backup{VMs: map[string]fleet.VM{}, Speakers: map[string]fleet.Host{}}
+	kept := recovery.Backup{VMs: map[string]fleet.VM{}, Speakers: map[string]fleet.Host{}, Tombstones: map[string]int64{}}
 	for one := range bytes.Lines(text) {
 		var l line
 		switch err := json.Unmarshal(one, &l); {
@@ -217,8 +226,13 @@ func parseRegister(text []byte) recovery.Backup {
 		case l.Speaker != nil:
 			kept.Speakers[l.Speaker.Name] = *l.Speaker
 		case l.LastDeletion != nil:
-			kept.LastDeletion = *l.LastDeletion
+			kept.LastDeletion, kept.Incarnation = *l.LastDeletion, l.Incarnation
+		case l.Serial != nil:
+			kept.Tombstones[l.Gone] = *l.Serial
 		default:
+			if vm := kept.VMs[l.Gone]; vm.Hypervisor == fleet.External {
+				kept.Tombstones[vm.Name] = vm.Permit.Serial
+			}
 			delete(kept.VMs, l.Gone)
 		}
 	}

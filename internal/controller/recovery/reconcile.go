@@ -38,6 +38,17 @@ type Backup struct {
 	VMs          map[string]fleet.VM
 	Speakers     map[string]fleet.Host // the third parties that have servers
 	LastDeletion int64
+
+	// Tombstones has, by name, the permit's serial of each external VM that was deleted under Incarnation
+	// or before. No host's disk knows of such a VM, so nothing else may show its deletion.
+	Tombstones  map[string]int64
+	Incarnation string
+}
+
+// HasDeleted reports whether a restored record is that of an external VM which was deleted afterwards.
+func (b Backup) HasDeleted(vm fleet.VM) bool {
+	serial, wasDeleted := b.Tombstones[vm.Name]
+	return wasDeleted && vm.Hypervisor == fleet.External && vm.Permit.Serial <= serial
 }
 
 // A Verdict is what follows from Evidence.
@@ -92,6 +103,10 @@ func (e Evidence) putBack(kept fleet.VM) (swap handover.Swap, needed bool) {
 	found, exists := e.Records[kept.Name]
 	// The store would take a VM back over the tombstone of a restored record, whose sequence is lower.
 	deleted := found.NIC != kept.NIC && e.Tombstones[location.KeyOf(kept.NIC)] == kept.Name
+	_, hadNamesake := e.Backup.Tombstones[kept.Name]
+	if hadNamesake && kept.Hypervisor == fleet.External {
+		deleted = false // the tombstone is that namesake's, and the store refuses the VM if it is its own
+	}
 	if deleted || e.State.MayHaveDeleted(kept.Name, e.Backup.LastDeletion) || e.isConfirmed(found) || e.mayHaveCopy(kept) || e.mayHaveCopy(found) {
 		return swap, false
 	}

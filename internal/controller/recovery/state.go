@@ -84,6 +84,11 @@ type State struct {
 	Importing  bool     `json:"putting_back,omitzero"`
 	Completed  bool     `json:"completed,omitzero"`
 
+	// Imported names the controllers that have reconciled their backups. LatestBackup is the highest
+	// count that any controller's backup has brought into this incarnation.
+	Imported     []string `json:"imported,omitempty"`
+	LatestBackup int64    `json:"latest_backup,omitzero"`
+
 	Permitted []Permitted `json:"permitted,omitempty"`
 
 	// Edition numbers the last checkpoint that was given to the hosts, or taken in from one.
@@ -166,8 +171,18 @@ const maxUnbroken = 32
 // Recover ends the recovery. Every host must have reported, or have been fenced.
 func (s *State) Recover() {
 	s.Confirmed, s.Short = true, false
-	s.Unimported, s.Importing, s.Completed = nil, false, true
+	s.Unimported, s.Imported, s.Importing, s.Completed = nil, nil, false, true
 	s.Interim = Interim{} // the backups follow the ledger again, and the names may be given out
+}
+
+// NoteImport notes that a controller has reconciled its backup, which reflects that deletion. If the backup
+// lags, the recovery also waits for the controllers that have yet to be heard: the last leader's may be whole.
+func (s *State) NoteImport(controller string, lastDeletion int64) {
+	s.Imported = append(s.Imported, controller)
+	if s.LatestBackup < s.Remembered || s.HasMissedDeletion(lastDeletion) {
+		s.Unimported = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Unimported, s.Controllers))))
+	}
+	s.Unimported = slices.DeleteFunc(s.Unimported, func(name string) bool { return slices.Contains(s.Imported, name) })
 }
 
 // Raise increments Count, so that every earlier copy of the ledger can be recognised as old.
@@ -238,6 +253,7 @@ func (s *State) Begin(incarnation string, restored bool, now time.Time) {
 // host's address. An older checkpoint adds only hosts that are otherwise unknown.
 func (s *State) CompareBackup(c Checkpoint, isRecorded func(host string) bool) {
 	s.inherit(c)
+	s.LatestBackup = max(s.LatestBackup, c.Count)
 	switch {
 	case c.Count > s.CountFound, c.Count == s.CountFound && c.Moves > s.MovesFound:
 		s.noteLoss(c.Count)
