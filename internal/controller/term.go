@@ -79,6 +79,7 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { t.KeepRetractingFalseDowns(ctx) })
 	background.Go(func() { t.KeepEndingAbsences(ctx) })
 	background.Go(func() { t.KeepFinishingDeletions(ctx) })
+	background.Go(func() { t.KeepDeliveringNotices(ctx) })
 	background.Go(func() { t.Disks.Run(ctx) })
 	background.Go(func() { routefeed.Run(ctx, c.fleet) })
 	background.Go(func() { migration.Run(ctx, c.ledger, c.fleet, c.authority, t.HaveRecordRead) })

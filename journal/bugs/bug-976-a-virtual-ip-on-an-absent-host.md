@@ -8,8 +8,8 @@ Fixed. An independent review of clients found it.
 
 **Fix.** The leader goes on trying until the host obeys.
 
-A new leader does not know what is owed, so if the leader changes before the host is back, the operator must still repeat the command, as its error says.
-
-**Cost.** One goroutine for each VM that is owed.
+**Cost.** Two writes for each VM that is changed, and one listing a second.
 
 **Test.** `TestAHostThatWasAwayHearsOfARevokedVirtualIP`, which failed without the fixes of bugs 976 and 977, and passed 20 times under load.
+
+**A new leader** at first did not know what was owed. A notice is now stored before the change, and removed once the host has obeyed (`TestANewLeaderTellsAHostOfARevokedVirtualIP`).

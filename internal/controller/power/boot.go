@@ -199,6 +199,9 @@ func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
 		defer cancel()
 		_ = d.HaveRecordRead(ctx, fleet.VM{Spec: p.vm.Spec, Host: left.Name}) // or else it gives the definition up a minute later
 	}
+	if err != nil && p.resumed && p.goal.Running {
+		err = cmp.Or(d.carryPendingBoot(ctx, p), err) // the last leader may have died as a host refused the boot
+	}
 	if err == nil || p.refusal == nil {
 		return err
 	}
@@ -209,8 +212,8 @@ func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
 		if !p.vm.IsShutDown() {
 			p.vm.VM, errUndo = d.markStopped(ctx, p.vm.VM)
 		}
-		if errUndo == nil && !p.goal.Evacuates { // an evacuation notes all its failures at once
-			errUndo = d.keepOwingBoot(ctx, p.before.VM, p.vm.VM)
+		if errUndo == nil {
+			errUndo = d.carryPendingBoot(ctx, p)
 		}
 		if errUndo == nil && p.before.IsShutDown() && p.vm.Host != p.before.Host {
 			_, errUndo = d.handOver(ctx, p.vm.VM, p.before.Host)

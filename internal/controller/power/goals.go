@@ -146,3 +146,14 @@ func awaitAll(ctx context.Context, writes ...*wait.Batch) error {
 	}
 	return nil
 }
+
+// carryPendingBoot keeps a VM on the evacuations' lists after a failed boot has raised its sequence. It goes by
+// the sequence in the goal, which was stored before that boot, so any leader can do it.
+func (d *Driver) carryPendingBoot(ctx context.Context, p *pursuit) error {
+	if p.goal.Evacuates || p.vm.Name == "" {
+		return nil // an evacuation notes all its failures at once, and a VM that is gone is owed nothing
+	}
+	ordered := p.vm.VM
+	ordered.MAC, ordered.Sequence = p.goal.MAC, p.goal.Sequence
+	return d.keepOwingBoot(ctx, ordered, p.vm.VM)
+}

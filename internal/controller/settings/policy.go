@@ -28,7 +28,7 @@ type Editor struct {
 	proof  *proof.Prover
 	mender *repair.Mender
 
-	telling sync.Map // by VM: a *context.CancelFunc for its keepTellingHost
+	changing sync.Mutex // held from the storing of notices until their VMs' records have changed
 }
 
 // New returns the Editor of a term.

@@ -3,6 +3,7 @@ package settings
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 
 	"connectrpc.com/connect"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // SetVirtualIPs changes the VMs' records, and then has their hosts read them. Repeating
@@ -45,13 +45,14 @@ func (e *Editor) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualIPsRe
 		defer e.Jobs.Unprepare(ctx, vm.Name, "the VM's virtual IPs are being changed")()
 	}
 	var changed []fleet.VM
+	notice := []byte(rand.Text())
 	err = e.Jobs.WithRoom(func(plan.Fleet) error { // so that no new VM is given an address meanwhile
 		return e.GiveOut(ctx, func(ctx context.Context) (err error) {
-			changed, err = e.recordVirtualIPs(ctx, req.Names, change)
+			changed, err = e.recordVirtualIPs(ctx, req.Names, change, notice)
 			return err
 		})
 	})
-	errObey := e.enforceVirtualIPs(ctx, changed, len(req.Revoke) > 0)
+	errObey := e.enforceVirtualIPs(ctx, changed, notice, len(req.Revoke) > 0)
 	if len(req.Allow) > 0 && len(changed) > 0 {
 		errObey = cmp.Or(errObey, e.spreadVirtualIPs(ctx, changed[0].VNI))
 	}
@@ -94,9 +95,15 @@ func (e *Editor) checkVirtualIPs(names []string, change address.Change) ([]fleet
 	return vms, nil
 }
 
-// recordVirtualIPs returns the records that have the change, even if it then fails.
-func (e *Editor) recordVirtualIPs(ctx context.Context, names []string, change address.Change) (changed []fleet.VM, err error) {
+// recordVirtualIPs stores a notice for each VM's host, and then changes the records. It returns the
+// records that have the change, even if it then fails.
+func (e *Editor) recordVirtualIPs(ctx context.Context, names []string, change address.Change, notice []byte) (changed []fleet.VM, err error) {
+	e.changing.Lock()
+	defer e.changing.Unlock()
 	vms, err := e.checkVirtualIPs(names, change)
+	if err == nil {
+		err = e.storeNotices(ctx, vms, notice)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,20 +122,19 @@ func (e *Editor) recordVirtualIPs(ctx context.Context, names []string, change ad
 
 // enforceVirtualIPs fails unless every host obeys, because one that has not heard of a
 // revocation goes on letting its VM hold the address.
-func (e *Editor) enforceVirtualIPs(ctx context.Context, vms []fleet.VM, revokes bool) error {
+func (e *Editor) enforceVirtualIPs(ctx context.Context, vms []fleet.VM, notice []byte, revokes bool) error {
 	ctx, cancel := context.WithTimeout(ctx, virtualIPsTimeout)
 	defer cancel()
 	return leader.ForEach(vms, func(_ int, vm fleet.VM) error {
 		if host, _ := e.Fleet.Host(vm.Host); host.Down && host.Report.Silent() && !vm.Stopped {
-			go e.keepTellingHost(vm.Name)
 			if !revokes || e.Fleet.IsFenced(vm.Host) {
 				return nil
 			}
 			return outcome.Failf("the ledger has the change, but %s may still hold the address on %s, which is declared down\n  try: confirm that %[2]s is powered off, and run ferry host evacuate %[2]s --fenced", vm.Name, vm.Host)
 		}
 		err := e.tellHost(ctx, vm)
-		if err != nil {
-			go e.keepTellingHost(vm.Name)
+		if err == nil {
+			_ = e.endNotice(ctx, vm.Name, notice) // or else the host is told once more
 		}
 		return outcome.FromAgent("the ledger has the change, but Ferry cannot yet apply it to "+vm.Name, vm.Host, err)
 	})
@@ -144,22 +150,6 @@ func (e *Editor) tellHost(ctx context.Context, vm fleet.VM) error {
 		return err
 	}
 	return nil
-}
-
-// keepTellingHost goes on until the VM's host has obeyed, the VM has gone, or the term has ended.
-func (e *Editor) keepTellingHost(name string) {
-	ctx, stop := context.WithCancel(e.Ctx)
-	defer stop()
-	if stopEarlier, found := e.telling.Swap(name, &stop); found {
-		(*stopEarlier.(*context.CancelFunc))()
-	}
-	defer e.telling.CompareAndDelete(name, &stop)
-	for wait.For(ctx, tellAgainInterval) {
-		vm, exists := e.Fleet.VM(name)
-		if host, _ := e.Fleet.Host(vm.Host); !exists || vm.Stopped || host.Report.Answered() && e.tellHost(ctx, vm) == nil {
-			return
-		}
-	}
 }
 
 // spreadVirtualIPs tells the tenant's other hosts, which until then drop a new holder's claims to its address.
