@@ -52,5 +52,10 @@ func (c *console) history(ctx context.Context, vm string, limit int32) ([]*ferry
 		whole.Job.Moves = slices.DeleteFunc(whole.Job.Moves, func(m *ferryv1.Task) bool { return m.Vm != vm })
 		list.Jobs[i] = whole.Job
 	}
-	return list.Jobs, nil
+	return slices.DeleteFunc(list.Jobs, wasCalledOffAhead), nil
+}
+
+// wasCalledOffAhead reports whether a job is a preparation or a schedule that ended before any move was due.
+func wasCalledOffAhead(job *ferryv1.Job) bool {
+	return job.Preparation != nil && (job.Outcome == ferryv1.Cancelled || job.Outcome == ferryv1.Expired)
 }
