@@ -23,7 +23,7 @@ and 6 to 10 s with the store wiped (`TestADrainIsCarriedThroughFaults`).
 - A `move` retries 8 times, and waits 10 s for a host that does not answer. A drain goes on until its deadline, except
   for a VM that is lost or in doubt, which waiting cannot help. A drain that has begun never ends `aborted`: it is `partial`.
 - A drain gives way to a `move` of the same VM, since that move does the drain's work. Moves of one VM take turns.
-- A drain does not undo an earlier order that named its host as a destination. The VM arrives, and the drain then moves it on. [A cordon does](bugs/bug-543-exclusions-and-cordons.md).
+- A drain or a cordon [ends an earlier move](bugs/bug-543-exclusions-and-cordons.md) that named its host as the destination.
 - A move may count on memory that another move is about to free. Moves are placed in waves and wait only for earlier waves, so no
   two wait for each other. Ferry does not move a VM that nobody asked about to make room.
 

@@ -40,12 +40,10 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [The rest of 94](bugs/bug-94-a-refusal-that-does-not-add-up.md) | `ferry trial` is refused for no good reason. | Nine later trials passed. No fix was tried. |
 | [K30, and the rest of 563](bugs/bug-563-a-pause-is-understated.md) | A move's report leaves out a pause, or understates how long packets waited. | By reading, nobody hears QEMU's event. K30 was not tried. |
 | [The rest of 218](bugs/bug-218-a-damaged-vm-moves-on.md) | A VM with damaged memory is not marked, and can move again. | A source that is cut off cannot be told from one without power. |
-| [The rests of 972 and 976](bugs/bug-972-an-evacuation-forgets-a-vm.md) | A repeated evacuation skips a VM, or a returning host keeps a revoked virtual IP. | The next leader does not know what is owed. |
 | [The rests of K22 and 564](bugs/bug-564-a-shutdown-on-a-full-disk.md) | A guest that shut down is listed as `lost`. | The keeper's note is missing. |
 | [K28, and the rests of 136 and 149](bugs/bug-149-a-vm-on-a-removed-host.md) | A running VM is `unknown`, a VM comes back on a removed host, or `ferry authority check` overlooks a host. | Not tried. For 136, nothing is left to learn of the host from. |
 | [K68](third-parties.md) | FRR goes back to a moved VM's old route. | FRR remembers no sequences. Not tried. |
-| [The rest of 543](bugs/bug-543-exclusions-and-cordons.md) | A VM arrives on a host that is being drained, and is then moved again. | By design, the order outranks a later drain's hold. |
-| [The rests of 890 and 971](bugs/bug-890-last-weeks-id.md) | A preparation with an old `--id` exits 0 and does nothing, or a wipe has no `store.restore` event. | Not tried. |
+| The rest of 971 | A wipe has no `store.restore` event. | Not tried. |
 
 ## Outages, and work that does not finish
 

@@ -17,7 +17,6 @@ type Hold struct {
 	Since       time.Time `json:"since"`
 
 	// AwaitsReturn means that the maintenance's VMs may be copied to the host, and moved there.
-	// A drain's hold also has it while an earlier order is still moving a VM to the host.
 	AwaitsReturn bool `json:"awaits_return,omitzero"`
 
 	RolloutMarks

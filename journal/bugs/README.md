@@ -117,7 +117,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
 | [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed. |
 | [Bug 111: a host that is launching a VM is called safe after a change of leader](bug-111-safe-while-it-launches.md) | Fixed. |
-| [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed in part. |
+| [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
 | [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed. |
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
 | [Bug 115: a VM that a restore brings back writes to a base image](bug-115-a-restored-vm-writes-a-base-image.md) | Fixed. |
@@ -538,3 +538,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1208: a name lookup lies inside the pause](bug-1208-a-lookup-in-the-pause.md) | Narrowed to a name server that fails just before the commit. |
 | [Bug 1221: before Linux 6.11, a sound move can be called `damaged`](bug-1221-the-preempted-flag.md) | Fixed, but never seen. |
 | [Bug 1241: the forecast ignores the number of disks](bug-1241-many-disks.md) | Fixed. |
+| [Bug 1216: a schedule refuses an emergency, and history and events mislead](bug-1216-schedules-history-and-events.md) | Fixed. |
+| [Bug 1330: a standby with a lagging backup ends the recovery](bug-1330-a-lagging-backup-ends-the-recovery.md) | Fixed. |

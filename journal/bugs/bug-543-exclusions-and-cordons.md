@@ -10,7 +10,7 @@ Fixed. Independent reviews of maintenance and of the record of clients found it.
 
 **Cost.** A drain that overlaps a narrower one takes its exclusions for all its VMs.
 
-**A later drain** of a named destination still lets the VM arrive, and then moves it on. That was kept, because it is the only course that carries out both accepted orders. The host is not called safe meanwhile: its hold seals it only once that move has ended (`recordHolds`).
-An operator who wants the move ended can cancel it, or cordon the host. No independent review has judged this argument.
+**A later drain** of a named destination at first let the VM arrive, and then moved it on, because that carries out both orders. An independent review counted it as a wrong action:
+the host may be failing, and the VM is paused twice. A drain now ends such a move, as a cordon does. That removed the hold which did not seal its host yet (`TestADrainEndsAMoveToTheHostThatItNames`).
 
 **Tests.** `TestADrainKeepsToTheExclusionsOfOneThatItOverlaps`, `TestARepeatedOrderMayOnlyLeaveTermsOut` and `TestACordonEndsAMoveToTheHostThatItNames`.

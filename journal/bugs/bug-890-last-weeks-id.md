@@ -8,6 +8,9 @@
 
 **Fix.** Such a repeat exits 1 if the prepared maintenance is over, or if the place has been drained since the return.
 
-**Cost.** None. A preparation's old id still passes while its place has some other maintenance.
+**Cost.** None.
 
 **Test.** `TestAnIDFromAnEarlierMaintenanceDoesNotPassForANewJob`, which failed without the fix.
+
+**A preparation's old id** still passed while its place had some other maintenance. A maintenance now lists its preparations (`TestAnOldPreparationsIDDoesNotPassDuringAnotherMaintenance`).
+Their dates could not tell them apart, because a schedule may be older than a preparation that came and went. An id is free again once its job has left the history, and then orders new work.

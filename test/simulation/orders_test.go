@@ -167,7 +167,12 @@ func (w *world) noteAccepted(o *order, earlier []*order) {
 	w.noteOpenWindows()
 	for _, other := range earlier {
 		o.putOff = o.putOff || other.Id == o.Id && other.opened
-		shared := slices.DeleteFunc(slices.Clone(o.hosts), func(host string) bool { return !slices.Contains(other.hosts, host) })
+		// One host of a scheduled rack may be drained, as when it is failing.
+		isOnlyPart := func(host string) bool {
+			rack := w.store.hosts[host].Rack
+			return !slices.Contains(o.Places(), rack) && !slices.Contains(other.Places(), host)
+		}
+		shared := slices.DeleteFunc(slices.Clone(o.hosts), func(host string) bool { return !slices.Contains(other.hosts, host) || isOnlyPart(host) })
 		// To finish a maintenance that has begun is not to begin the next one early.
 		begun := w.allHeld(w.withoutNewcomers(shared, o), o.given) || slices.ContainsFunc(earlier, func(e *order) bool { return e.live() && e.opened && e.mayDrain(shared) })
 		plainDrain := o.Drain != "" && o.At == nil && !o.Prepare && !o.Now

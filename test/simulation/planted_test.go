@@ -19,7 +19,7 @@ var wrongAnswers = []struct {
 	{"safe, and then a queued move lands there", []rule{ruleSafe, ruleHolds}, []edit{
 		{"store/rules/holds.go", "if !sealed {", "if !sealed || true {"},
 		{jobs + "job/waiting.go", `sealed && task.Within != ""`, "sealed && false"},
-		{jobs + "job/holds.go", "!s.isNamedDestination(v.Fleet[name])", "true"},
+		{"controller/plan/plan.go", "!(m.Job.Homeward && h.Name == m.Within)", "h.Name != m.Within"},
 	}},
 	{"safe, although the empty rack is open", []rule{ruleSafe}, []edit{
 		{"controller/poweroff/poweroff.go", "if len(open) > 0 {", "if len(open) < 0 {"},

@@ -59,20 +59,12 @@ func (w *world) checkWrite(record *ledgerv1.Record, apply func()) {
 	}
 }
 
-// orderInFlight is how long after an order has ended a source may still open one of its moves.
-const orderInFlight = 5 * time.Second
-
 // checkOpenForVM fails if a VM is created on a closed host, or a move to one is opened. Only a
-// return may copy ahead to the hosts of its own maintenance. And a drain's hold does not seal a
-// host that an earlier order names, while that order lasts.
+// return may copy ahead to the hosts of its own maintenance.
 func (w *world) checkOpenForVM(host string, vm fleet.VM) {
 	for _, hold := range w.store.hosts[host].Holds {
 		returning := func(o *order) bool { return o.ReturnTo == hold.Place && !o.denied }
-		namedEarlier := func(o *order) bool {
-			running := o.live() || time.Since(o.ended) < orderInFlight
-			return hold.AwaitsReturn && running && !o.denied && w.everIn(o.To, host) && o.given.Before(w.heldSince[heldHostOf(host, hold)])
-		}
-		if hold.IsCordon() || !vm.Move.UnderWay() || !slices.ContainsFunc(w.orders, returning) && !slices.ContainsFunc(w.orders, namedEarlier) {
+		if hold.IsCordon() || !vm.Move.UnderWay() || !slices.ContainsFunc(w.orders, returning) {
 			w.fail(ruleHolds, "%s is sent to %s, which %v holds", vm.Name, host, hold)
 		}
 	}

@@ -612,7 +612,9 @@ type Maintenance struct {
 	// Another order has joined it since, so that rollout will not end it.
 	TakenOver bool `protobuf:"varint,21,opt,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
 	// The record's format. Set only in the ledger's record.
-	Format        int32 `protobuf:"varint,22,opt,name=format,proto3" json:"format,omitempty"`
+	Format int32 `protobuf:"varint,22,opt,name=format,proto3" json:"format,omitempty"`
+	// The ids of its latest preparations. Set only in the ledger's record.
+	Preparations  []string `protobuf:"bytes,23,rep,name=preparations,proto3" json:"preparations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +801,13 @@ func (x *Maintenance) GetFormat() int32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Maintenance) GetPreparations() []string {
+	if x != nil {
+		return x.Preparations
+	}
+	return nil
 }
 
 // A Preparation is the state of a job that copies ahead of a drain.
@@ -2350,7 +2359,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
 	"\x06serial\x18\x1e \x01(\x03R\x06serial\x12(\n" +
 	"\x10by_guessed_clock\x18\x1f \x01(\bR\x0ebyGuessedClock\x12B\n" +
-	"\x0fclock_corrected\x18  \x01(\v2\x19.google.protobuf.DurationR\x0eclockCorrected\"\xdb\x05\n" +
+	"\x0fclock_corrected\x18  \x01(\v2\x19.google.protobuf.DurationR\x0eclockCorrected\"\xff\x05\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
@@ -2375,7 +2384,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\arollout\x18\x14 \x01(\tR\arollout\x12\x1d\n" +
 	"\n" +
 	"taken_over\x18\x15 \x01(\bR\ttakenOver\x12\x16\n" +
-	"\x06format\x18\x16 \x01(\x05R\x06format\x1a8\n" +
+	"\x06format\x18\x16 \x01(\x05R\x06format\x12\"\n" +
+	"\fpreparations\x18\x17 \x03(\tR\fpreparations\x1a8\n" +
 	"\n" +
 	"HomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -188,7 +188,7 @@ func TestAMoveInDoubtIsNotSaidToBeAborted(t *testing.T) {
 	})
 }
 
-func TestOverlappingJobsAllGetTheirWay(t *testing.T) {
+func TestOverlappingDrainsAllGetTheirWayAndEndTheMovesToTheirHosts(t *testing.T) {
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		release := s.hold()
 		s.submit(&ferryv1.Order{Id: "rack", Drain: "r0"})
@@ -198,8 +198,8 @@ func TestOverlappingJobsAllGetTheirWay(t *testing.T) {
 		s.submit(&ferryv1.Order{Id: "next", Drain: "r1"})
 		s.submit(&ferryv1.Order{Id: "too-late", Move: []string{"a"}, To: "r1h0"})
 		release()
-		s.expect("named", ferryv1.Committed)
-		s.expect("racked", ferryv1.Committed)
+		s.expect("named", ferryv1.Aborted)
+		s.expect("racked", ferryv1.Aborted)
 		s.expect("too-late", ferryv1.Refused)
 		for _, id := range []string{"rack", "host", "next"} {
 			s.expect(id, ferryv1.Drained)

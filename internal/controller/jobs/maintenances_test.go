@@ -77,7 +77,6 @@ func TestAScheduleMovesVMsOnlyInItsWindow(t *testing.T) {
 		s.submit(&ferryv1.Order{Id: "night", Drain: "r0", At: in(time.Hour)})
 		s.expectStages("week:scheduled night:scheduled")
 		s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Refused)
-		s.run(&ferryv1.Order{Drain: "r0h0"}, ferryv1.Refused)
 
 		s.submit(&ferryv1.Order{Id: "night", Drain: "r0", At: in(10 * time.Second)})
 		s.submit(&ferryv1.Order{Id: "night", Drain: "r0", At: in(30 * time.Second)})
@@ -464,7 +463,7 @@ func TestAVMKeepsItsHomeWhileAReturnToItIsUnderWay(t *testing.T) {
 	})
 }
 
-func TestAVMThatIsMovedByHandWithinADrainedPlaceHasItsHomeThere(t *testing.T) {
+func TestAVMKeepsItsHomeIfADrainEndsItsMoveWithinTheRack(t *testing.T) {
 	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
 		release := s.hold()
 		s.submit(&ferryv1.Order{Id: "named", Move: []string{"a"}, To: "r0h1"})
@@ -472,10 +471,10 @@ func TestAVMThatIsMovedByHandWithinADrainedPlaceHasItsHomeThere(t *testing.T) {
 		s.submit(&ferryv1.Order{Id: "rack", Drain: "r0"})
 		time.Sleep(time.Second)
 		release()
-		s.expect("named", ferryv1.Committed)
+		s.expect("named", ferryv1.Aborted)
 		s.expect("rack", ferryv1.Drained)
 		s.run(&ferryv1.Order{ReturnTo: "r0"}, ferryv1.Committed)
-		s.expectPlacement(map[string]string{"a": "r0h1"})
+		s.expectPlacement(map[string]string{"a": "r0h0"})
 	})
 }
 

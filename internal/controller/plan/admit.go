@@ -42,7 +42,8 @@ func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 	requeueTooHot(f, wanted)
 	promised := map[*Transfer]bool{}
 	for _, m := range booked {
-		promised[m] = m.To != "" && (mustFinish(m) || job.Ahead)
+		endsWithItsPlace := m.Within != "" && !m.Job.Homeward && f.Closed(m.Within) // a drain outranks a move to its hosts
+		promised[m] = m.To != "" && !endsWithItsPlace && (mustFinish(m) || job.Ahead)
 	}
 	all := slices.Concat(booked, wanted)
 	extra, unplaced := Unblock(f, all, Place(f, all))

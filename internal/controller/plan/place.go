@@ -179,7 +179,7 @@ func (p *placer) mayGoTo(m *Transfer, to *node) bool {
 	if to.DrainPrepared && m.Job.Ahead {
 		return false
 	}
-	return to.Open() || to.Name == m.Within && !to.cordonBars(m) || !to.Silent && p.fleet.MayGoTo(m, to.Name)
+	return to.Open() || to.Name == m.Within && !to.isClosedTo(m) || !to.Silent && p.fleet.MayGoTo(m, to.Name)
 }
 
 func (p *placer) fastEnough(m *Transfer, to *node) bool {

@@ -12,7 +12,6 @@ package plan
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -77,22 +76,16 @@ func (h *Host) CanSend() bool { return !h.Silent || h.LacksRoutes }
 // Open reports whether the host takes VMs.
 func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
 
-// MayGoTo reports whether the operator lets a move that has been admitted go to the host. A
-// later drain does not undo an order that named the place: the VM still goes there, and the
-// drain then moves it on. Nothing would move it on from a host that has been cordoned.
+// MayGoTo reports whether the operator lets a move that has been admitted go to the host.
 func (f Fleet) MayGoTo(m *Transfer, host string) bool {
-	switch h := f[host]; {
-	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead || !h.Labels.Has(m.VM.Policy.Require) || h.cordonBars(m):
-		return false
-	case !h.Cordoned || host == m.Within:
-		return true
-	}
-	return m.Within != "" && f.Closed(m.Within)
+	h := f[host]
+	return h != nil && !h.Down && !h.isClosedTo(m) && !(h.DrainPrepared && m.Job.Ahead) && h.Labels.Has(m.VM.Policy.Require)
 }
 
-// cordonBars leaves out returns, which package job ends if their homes are held.
-func (h *Host) cordonBars(m *Transfer) bool {
-	return h.Cordoned && !m.Job.Homeward && slices.ContainsFunc(h.Holds, fleet.Hold.IsCordon)
+// isClosedTo reports whether a hold keeps the move off the host, even if an earlier order named that host.
+// A return goes to its own maintenance's hosts, and package job ends it if anything else holds them.
+func (h *Host) isClosedTo(m *Transfer) bool {
+	return h.Cordoned && !(m.Job.Homeward && h.Name == m.Within)
 }
 
 // Closed reports whether the operator has closed every host of the place.

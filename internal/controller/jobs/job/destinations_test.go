@@ -45,12 +45,21 @@ func TestAStoppedVMGoesWhereItCouldStart(t *testing.T) {
 
 // Bug 543.
 func TestACordonEndsAMoveToTheHostThatItNames(t *testing.T) {
+	testAHoldEndsAMove(t, fleet.Hold{Place: "r1h0", Owner: "bob"})
+}
+
+// Bug 543.
+func TestADrainEndsAMoveToTheHostThatItNames(t *testing.T) {
+	testAHoldEndsAMove(t, fleet.Hold{Maintenance: "dimm", Place: "r1h0", Owner: "bob"})
+}
+
+func testAHoldEndsAMove(t *testing.T, hold fleet.Hold) {
 	for _, to := range []string{"r1h0", "r1"} {
 		s := newStory(&ferryv1.Order{Move: []string{"a"}, To: to})
 		s.turn(0)
-		s.hosts["r1h0"].SetHolds([]fleet.Hold{{Place: "r1h0", Owner: "bob"}})
+		s.hosts["r1h0"].SetHolds([]fleet.Hold{hold})
 		if did := s.turn(0); did != "cancel" {
-			t.Fatalf("after the cordon, the move to %s did %q", to, did)
+			t.Fatalf("after the hold, the move to %s did %q", to, did)
 		}
 		s.ends(trace.Report{Outcome: trace.Aborted})
 		if did := s.turn(0) + s.turn(2*blockedTimeout); did != "end aborted" {

@@ -195,9 +195,13 @@ func overrides(draft, schedule *Job) bool {
 	case draft.Ahead:
 		return false
 	}
-	// To finish a maintenance that has begun is not to begin the next one early.
+	// To finish a maintenance that has begun is not to begin the next one early. Nor is it to drain one
+	// host of a scheduled rack, as when that host is failing.
 	beginsEarly := func(m *maintenance.Maintenance) bool {
-		return !m.Held() && slices.ContainsFunc(draft.hostsByPlace[m.Place], schedule.Has)
+		isDrained := func(place string) bool {
+			return place == m.Place || slices.Contains(draft.hostsByPlace[m.Place], place)
+		}
+		return !m.Held() && slices.ContainsFunc(schedule.Places(), isDrained)
 	}
 	return schedule.IsReturn() || slices.ContainsFunc(draft.maintenances, beginsEarly)
 }

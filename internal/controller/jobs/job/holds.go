@@ -1,6 +1,7 @@
 package job
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
@@ -19,21 +20,6 @@ type HostEdit struct {
 
 	recorded []fleet.Hold // what the record has now
 	lifts    bool         // the record has more holds than it will have
-}
-
-// withoutNewSeals returns the edit's holds such that they let in any move that the record does,
-// and reports whether the record lacks one of them.
-func (e HostEdit) withoutNewSeals() (holds []fleet.Hold, adds bool) {
-	for _, hold := range e.Holds {
-		if i := slices.IndexFunc(e.recorded, hold.Same); i >= 0 {
-			hold = e.recorded[i]
-		} else {
-			hold.AwaitsReturn = true
-			adds = true
-		}
-		holds = append(holds, hold)
-	}
-	return holds, adds
 }
 
 // addsFirstSeal reports whether a maintenance is to seal the host, and none does yet. A cordon
@@ -166,27 +152,11 @@ func (v *View) heldByAnother(host, name string) bool {
 	return h != nil && slices.ContainsFunc(h.Holds, func(hold fleet.Hold) bool { return hold.Maintenance != name })
 }
 
-// recordHolds asks for the view's edits. A drain does not undo an earlier order that named one
-// of its hosts: the VM still goes there, and is then moved on. So the hold seals the host
-// only once that move has ended, or else the store would refuse it. It does so at once if the store refuses it already.
+// recordHolds asks for the view's edits.
 func (s *State) recordHolds(v *View) {
-	edits := map[string]HostEdit{}
-	for name, edit := range v.edits { // any order
-		if _, sealed := v.sealed[name]; sealed || len(edit.Lost) > 0 || edit.lifts || !s.isNamedDestination(v.Fleet[name]) {
-			edits[name] = edit
-		} else if holds, adds := edit.withoutNewSeals(); adds {
-			edits[name] = HostEdit{Holds: holds}
-		}
+	if len(v.edits) > 0 {
+		s.out.add(EditHosts{maps.Clone(v.edits)})
 	}
-	if len(edits) > 0 {
-		s.out.add(EditHosts{edits})
-	}
-}
-
-func (s *State) isNamedDestination(h *plan.Host) bool {
-	return slices.ContainsFunc(s.running, func(j *Job) bool {
-		return j.Order.GetTo() != "" && plan.In(h.Host, j.Order.To)
-	})
 }
 
 // OpenHosts names those of the hosts to which a VM could still come. The view must show them.

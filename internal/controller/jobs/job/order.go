@@ -162,8 +162,8 @@ func (s *State) WhyOutdated(j *Job, history []*Job) string {
 			}
 		}
 	}
-	isOfItsPlace := func(m *maintenance.Maintenance) bool { return slices.Contains(j.Order.Places(), m.Place) }
-	if j.Order.Prepare && j.Outcome == JobTakenOver && !slices.ContainsFunc(s.book.Live(), isOfItsPlace) {
+	isItsOwn := func(m *maintenance.Maintenance) bool { return m.WasPreparedBy(j.ID()) }
+	if j.Order.Prepare && j.Outcome == JobTakenOver && !slices.ContainsFunc(s.book.Live(), isItsOwn) {
 		return "the maintenance that it prepared is over"
 	}
 	return ""

@@ -391,7 +391,7 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	}
 }
 
-func TestAHostIsHeldButNotSealedWhileAnEarlierOrderMovesAVMThere(t *testing.T) {
+func TestADrainSealsAHostAtOnceAlthoughAnEarlierOrderMovesAVMThere(t *testing.T) {
 	s := newStory(&ferryv1.Order{Move: []string{"a"}, To: "r1h0"})
 	s.turn(0)
 	s.begin(New(&ferryv1.Order{Id: "later", Drain: "r1h0", Deadline: durationpb.New(time.Minute)}, "bob", s.now), "r1h0")
@@ -407,12 +407,12 @@ func TestAHostIsHeldButNotSealedWhileAnEarlierOrderMovesAVMThere(t *testing.T) {
 		return n
 	}
 	written := edits() + edits() + edits()
-	if _, sealed := record.Seal(); !record.Cordoned || sealed || written != 1 {
+	if _, sealed := record.Seal(); !sealed || written != 1 {
 		t.Errorf("during the move, %d edits have left the holds %+v", written, record.Holds)
 	}
-	s.ends(trace.Report{Outcome: trace.Moved})
+	s.ends(trace.Report{Outcome: trace.Aborted})
 	written = edits() + edits() + edits()
-	if _, sealed := record.Seal(); !sealed || written != 1 {
+	if _, sealed := record.Seal(); !sealed || written != 0 {
 		t.Errorf("after the move, %d edits have left the holds %+v", written, record.Holds)
 	}
 }

@@ -82,6 +82,9 @@ func (s *State) Accept(j *Job, now time.Time) {
 		}
 		m.AddHosts(j.hostsByPlace[m.Place]...)
 		m.SetJob(j.ID(), j.Order.GetReason(), j.Order.GetRollout())
+		if j.Order.GetPrepare() {
+			m.NotePreparation(j.ID())
+		}
 		if len(j.Order.GetExclude()) > 0 {
 			m.Exclude(j.Order.Exclude, j.excluded)
 		}

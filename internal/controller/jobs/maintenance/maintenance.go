@@ -58,6 +58,8 @@ type Maintenance struct {
 	excluded       []string // hosts; replaced, never changed
 	excludedPlaces []string // as the operator named them; replaced, never changed
 
+	preparations []string // the latest jobs that only copied ahead for it; replaced, never changed
+
 	presumedOff []string // the hosts that this leader has seen declared down with VMs
 
 	tookAVM bool // under this leader
@@ -137,6 +139,20 @@ func (m *Maintenance) SetJob(id, reason, rollout string) {
 	}
 }
 
+// keptPreparations bounds a record's size. The id of an older preparation counts as outdated.
+const keptPreparations = 32
+
+// NotePreparation notes a job that only copies ahead for the maintenance.
+func (m *Maintenance) NotePreparation(id string) {
+	latest := m.preparations[max(len(m.preparations)-keptPreparations+1, 0):]
+	m.preparations, m.changed = append(slices.Clone(latest), id), true
+}
+
+// WasPreparedBy reports whether that job began the maintenance, or has copied ahead for it.
+func (m *Maintenance) WasPreparedBy(id string) bool {
+	return m.Name == id || slices.Contains(m.preparations, id)
+}
+
 // Excluded names the hosts to which the maintenance's VMs may not go. The caller must not
 // change the slice.
 func (m *Maintenance) Excluded() []string { return m.excluded }
@@ -207,14 +223,14 @@ func (m *Maintenance) Summary() *ferryv1.Maintenance {
 
 func (m *Maintenance) record() *ferryv1.Maintenance {
 	record := m.Summary()
-	record.Homes, record.Format = maps.Clone(m.homes), typedMarks
+	record.Homes, record.Preparations, record.Format = maps.Clone(m.homes), m.preparations, typedMarks
 	return record
 }
 
 func restore(record *ferryv1.Maintenance) *Maintenance {
 	m := New(record.Name, record.Place, record.Owner, record.Created.AsTime())
 	m.AddHosts(record.Hosts...)
-	m.job, m.reason = record.Job, record.Reason
+	m.job, m.reason, m.preparations = record.Job, record.Reason, record.Preparations
 	m.marks = fleet.RolloutMarks{Rollout: record.Rollout, TakenOver: record.TakenOver}
 	if record.Format < typedMarks {
 		m.migrateMarks()
