@@ -63,7 +63,7 @@ unit:
 
 # simulation plays a few seconds of docs/simulation.md.
 simulation:
-	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted|TestADeadlineIncludesTheWait|TestARackIsNotSafe|TestNoVerdictBecomesBetter|TestADrainThatHasEmptied'
+	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted|TestADeadlineIncludesTheWait|TestARackIsNotSafe|TestNoVerdictBecomesBetter|TestADrainThatHasEmptied|TestAnyLeaderFinishes'
 
 # test runs every unit test, and covers every promise on real labs. It needs root, and
 # installs the Debian packages that the tests need.

@@ -42,6 +42,9 @@ func draw(seed int) script {
 	if seed >= rackChangeSeeds && seed < tightSeeds {
 		return script{seed: seed, racks: 3, steps: []step{{kind: &kind{do: (*world).changeRackDuringCheck}}}}
 	}
+	if seed >= replacedSeeds && seed < replacedSeeds+len(storiesOfOrders)*seedsPerStory {
+		return drawReplacedLeader(seed)
+	}
 	if seed >= diskSeeds {
 		return drawLocalDisks(seed)
 	}

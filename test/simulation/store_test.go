@@ -218,6 +218,9 @@ func (l storeLink) Write(ctx context.Context, req *connect.Request[ledgerv1.Writ
 	if err == nil {
 		found, err = write.Apply(ctx, replica{l.store}, l.store.incarnation())
 	}
+	if isMade := err == nil && found == nil; isMade && l.route != nil && l.store.w.afterWrite != nil {
+		l.store.w.afterWrite(l.caller.Name, req.Msg.Changes)
+	}
 	if refusal := new(connect.Error); errors.As(err, &refusal) {
 		return nil, connect.NewWireError(refusal.Code(), errors.New(refusal.Message()))
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -50,6 +51,8 @@ type world struct {
 	healed wait.News // when a fault ends
 
 	onConfirmation func() // unless it is nil, it is called as the reflectors confirm the routes
+
+	afterWrite func(controller string, changes []*ledgerv1.Change) // unless it is nil
 
 	operator string // who gives the command under way
 	backup   backup
@@ -225,6 +228,7 @@ type result struct {
 	Seed    int
 	Failure string
 	Digest  string // of all that happened
+	End     string // how a story has left the fleet
 	Tally   tally
 }
 
