@@ -17,5 +17,7 @@ Nothing tells a crash from a reset that the command has ordered, so such a comma
 An agent that was stopped by hand leaves the same note as a shutdown does. The agent could ask systemd whether the machine is going down, but `systemctl stop ferry-agent; reboot` would then hold every rack for `--return-within`.
 So `ferry-shutdown.service` keeps a directory that is named for the boot, and removes it when it stops. One that is left from an earlier boot means a crash (`TestACrashIsNoticedAlthoughTheAgentHadBeenStopped`). Whoever stops that unit by hand has told Ferry of a shutdown.
 
+`TestAHostReportsAGuestInAContainerAndACrashAfterItsAgentHadStopped` shows both a crash and a shutdown under systemd.
+
 **Tests.** `TestACrashDuringTheCommandDoesNotPassForItsReboot`, which was marked to fail, `TestACommandThatSaysItResetsItsHostsIsNotHeldUp` and `TestOnlyABootsFirstAgentJudgesWhetherTheHostHasCrashed`. `TestNothingCallsARackSafeThatItsRolloutWillReopen`, the audit's rollouts and a scenario's `rollout` step cut the power from outside the command, and now give the flag.
 The simulation's command cuts the power, and its agents take no pushes, so it gives the flag too.
