@@ -15,7 +15,7 @@ One guess was wrong. The first version took a port of the TAP's name on the dest
 the new device in the port that the guest had left, and the guest answered no ping for a minute. A plain port is now removed and added again, and a manager's old port proves nothing.
 
 An uplink of Open vSwitch is a tunnel, a card, or a veth without labels, on the bridge or behind its patch ports. A container's veth has labels.
-A Linux bridge has no labels, so there a veth still counts for nothing. Rules that a manager has put into the firewall or into OpenFlow for a plain port are not seen.
+A Linux bridge has no labels, so there a veth counts only if the destination has one of the same name. Rules that a manager has put into the firewall or into OpenFlow for a plain port are not seen.
 
 ## Filters
 

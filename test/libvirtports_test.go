@@ -110,6 +110,11 @@ func TestADomainStaysUnlessItsPortWouldBeConnected(t *testing.T) {
 		-- add-port br-ex to-int -- set interface to-int type=patch options:peer=to-ex \
 		-- add-port br-int to-ex -- set interface to-ex type=patch options:peer=to-int`)
 
+	here.cable(there, "cable", "ip link set cable master tenant")
+	there.sh("ip link set cable nomaster")
+	there.awaitRefusal("bridge tenant has no port that leads off the host")
+	there.sh("ip link set cable master tenant")
+
 	here.sh("ip route add 100.64.7.7 dev tapdb")
 	there.awaitRefusal(mac, "given routes", "move hook")
 	here.sh("ip route delete 100.64.7.7; ovs-vsctl add-port br-int tapdb tag=7")

@@ -43,6 +43,10 @@ type Properties struct {
 	OVSUplink bool   `json:"ovs_uplink,omitzero"` // the same for Open vSwitch, for which Uplink is always set
 	VLANs     bool   `json:"vlans,omitzero"`      // a bridge keeps VLANs apart
 
+	// Veths are a bridge's working ports of that type, and idleVeths the host's others.
+	Veths     []string `json:"veths,omitzero"`
+	idleVeths []string
+
 	Gateways []string `json:"gateways,omitzero"`  // the host's addresses in a network
 	Backed   bool     `json:"backed,omitzero"`    // a disk has all its backing files
 	HasValue bool     `json:"has_value,omitzero"` // a secret has one, or is private and will not say
@@ -137,7 +141,7 @@ func (d dependency) compare(ours, theirs Properties) (flaw string) {
 		return fmt.Sprintf("has an MTU of %d, and the guest may be using %d; raise it", ours.MTU, mtu)
 	case theirs.Up && !ours.Up:
 		return "is down"
-	case theirs.Uplink && !ours.Uplink, theirs.OVSUplink && !ours.OVSUplink:
+	case ours.lacksUplinkOf(theirs):
 		return "has no port that leads off the host and is up, so the guest would be cut off"
 	case theirs.VLANs && !ours.VLANs:
 		return "does not filter VLANs, and the domain's does"
@@ -365,11 +369,28 @@ func linkProperties(name string, asBridge bool) (p Properties, err error) {
 	}
 	p.VLANs = filtersVLANs(device)
 	links, err := listWhole(netlink.LinkList)
-	p.Uplink = slices.ContainsFunc(links, func(port netlink.Link) bool {
-		works := port.Attrs().RawFlags&unix.IFF_RUNNING != 0
-		return works && port.Attrs().MasterIndex == device.Index && port.Type() != "tuntap" && port.Type() != "veth"
-	})
+	p.Uplink = false
+	for _, port := range links {
+		works := port.Attrs().RawFlags&unix.IFF_RUNNING != 0 && port.Attrs().MasterIndex == device.Index
+		switch {
+		case port.Type() == "veth" && works:
+			p.Veths = append(p.Veths, port.Attrs().Name)
+		case port.Type() == "veth":
+			p.idleVeths = append(p.idleVeths, port.Attrs().Name)
+		case port.Type() != "tuntap" && works:
+			p.Uplink = true
+		}
+	}
+	p.Veths = p.Veths[:min(len(p.Veths), maxVeths)]
 	return p, err
+}
+
+// lacksUplinkOf reports whether a bridge is cut off, and the source's is not. A veth may lead to a
+// container, so it counts as the source's uplink only if this host has one of the same name.
+func (p Properties) lacksUplinkOf(theirs Properties) bool {
+	isIdleHere := func(veth string) bool { return slices.Contains(p.idleVeths, veth) }
+	hasOnlyIdleVeth := len(p.Veths) == 0 && slices.ContainsFunc(theirs.Veths, isIdleHere)
+	return !p.Uplink && (theirs.Uplink || hasOnlyIdleVeth) || theirs.OVSUplink && !p.OVSUplink
 }
 
 // leadsOffHost is false of a guest's TAP, and of the veth of a container.

@@ -53,3 +53,6 @@ const guestAgentSeconds = 5
 
 // maxObstaclesText is well within the 4,096 characters that a controller takes.
 const maxObstaclesText = 3000
+
+// maxVeths bounds those that are reported for a bridge. An uplink is made before any container's, and so is listed first.
+const maxVeths = 8
