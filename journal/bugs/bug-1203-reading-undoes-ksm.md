@@ -9,4 +9,6 @@
 **Fix.** While `/proc/PID/ksm_merging_pages` is not zero, private memory is read through `/proc/PID/mem`. That takes 270 ms of CPU for each GiB against 131, so other domains keep the old call.
 Shared mappings keep it too: KSM never merges them, and `/proc/PID/mem` would read a device's registers.
 
+In an emulated machine with Linux 6.12, the same process now still takes 6 MiB after a profile and after a whole read.
+
 **Test.** `TestMergedMemoryIsReadWithoutPinning` checks the other way of reading. No test turns KSM on, since that is a setting of the whole machine.

@@ -34,6 +34,15 @@ Ceph's client hands its lock over only while its threads run, and Ceph waits 30 
 every thread that is not QEMU's main thread, a vCPU or an I/O thread out of that cgroup, and sends SIGCONT. Only the main thread can resume a guest, and the monitor's thread stays frozen too.
 To end such a copy, the keeper shuts the monitor's sockets down, discards what waits in them, sends SIGTERM and thaws it. A domain with only files is killed as before.
 
+**Measured,** on a crowded machine. The guest writes every 55 ms.
+
+| Moved by | Longest gap between two writes |
+| --- | --- |
+| Ferry, one guest, twice | 0.13 and 0.12 s |
+| `virsh migrate`, in turn with those | 0.11 and 0.12 s |
+| Ferry, three guests drained and returned, twice | 0.14 to 0.20 s |
+| The same without the fix | 27 s each |
+
 **The price.** A released copy with a network disk is held by the freezer alone, where others have SIGSTOP as well.
 
 **Tests.** `TestARackOnCephDrainsAndReturnsWithNoDiskStalled`, `TestCephsLockPassesWhileTheOldCopyIsKept`, `TestSIGCONTRunsNoReleasedCopyOnCeph`,
