@@ -97,10 +97,13 @@ func (g guardedCall) change(forward func() *frame) *frame {
 // noteImages brings the host's record of the domain's images up to date before the client hears of
 // a change, unless storage has stalled.
 func (g guardedCall) noteImages() {
-	noted := make(chan error, 1)
-	go func() { noted <- g.images.Note(g.domain) }()
+	noted := make(chan struct{})
+	go func() {
+		defer close(noted)
+		_ = g.images.Note(g.domain) // the agent and the keeper try again
+	}()
 	select {
-	case <-noted: // after an error, the agent and the keeper try again
+	case <-noted:
 	case <-time.After(storageTimeout):
 	}
 }

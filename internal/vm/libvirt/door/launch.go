@@ -95,15 +95,21 @@ func launch(daemon libvirt.Daemon, markers libvirt.Markers, place func(pid int) 
 		return "", err
 	}
 	defer listener.Close()
-	inherited, errListener := listener.File()
-	defer inherited.Close()
-	binary, errBinary := os.Open("/proc/self/exe")
-	defer binary.Close()
-	log, errLog := os.OpenFile(files.Path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	defer log.Close()
-	if err := cmp.Or(errListener, errBinary, errLog); err != nil {
+	inherited, err := listener.File()
+	if err != nil {
 		return "", err
 	}
+	defer inherited.Close()
+	binary, err := os.Open("/proc/self/exe")
+	if err != nil {
+		return "", err
+	}
+	defer binary.Close()
+	log, err := os.OpenFile(files.Path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return "", err
+	}
+	defer log.Close()
 	// The loop begins when its input ends.
 	cmd := exec.Command("/bin/bash", "-c", "read; "+restartLoop, "restarter", string(daemon), string(markers))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
