@@ -45,3 +45,16 @@ It boots by `virsh start`, `virsh create`, `ferry vm reboot` and `ferry vm start
 ```sh
 sudo go test ./test -run TestNoBootInADomainsHistory -v -timeout 3h -history-boots 1000
 ```
+
+The first version had 291 boots, on libvirt 9.0 and four cores of an overloaded machine. The run of 1,000 boots has yet to be made.
+
+| Outcome | Boots |
+| --- | --- |
+| Lost writes | 0 |
+| Sound | 206 |
+| Needed refusals | 78 |
+| Needless: the host died after a change that no process of Ferry's had seen | 3 |
+| Needless: an evacuation in an active commit, whose base had changed | 3, since fixed |
+| Needless: the definition named the target of a commit that had not pivoted | 1 |
+
+Three existing checks then showed ordinary work that the histories lack: a disk swapped with `virsh` alone, an image moved to other storage with `mv`, and an agent that sees another `/etc` than libvirt.

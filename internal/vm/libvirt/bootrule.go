@@ -152,12 +152,26 @@ func (b boot) names(l layer, image lastImage) bool {
 		return true
 	}
 	now, err := b.sight(l.Path)
-	if err != nil || !image.File.isKnown() || !now.id.is(image.File) {
+	if err != nil || !image.File.isKnown() {
 		return false
+	} else if !now.id.is(image.File) {
+		return b.hasMoved(image, now)
 	}
 	// Another file system may have a file of the same number.
 	isUnchanged := now.size == image.Size && now.modified == image.Modified
 	return image.File.Device != "" || isUnchanged || b.User.isSameFile(l.Path, image.Path)
+}
+
+// hasMoved reports whether an image has left its path since the run ended, and another file has its size and
+// its last write, as after `mv` to other storage.
+func (b boot) hasMoved(image lastImage, to sighting) bool {
+	for _, was := range b.Disks {
+		if slices.ContainsFunc(was.Images, func(other lastImage) bool { return other.File.is(to.id) && other.Size == to.size }) {
+			return false // that is one of the domain's other images
+		}
+	}
+	_, err := b.sight(image.Path)
+	return errors.Is(err, os.ErrNotExist) && image.Modified != 0 && to.size == image.Size && to.modified == image.Modified
 }
 
 // checkFiles fails if a file of a disk has been replaced, or if the definition leaves out one of its bases.
@@ -196,7 +210,7 @@ func (b boot) checkFile(path string, image lastImage, isTop bool) error {
 		return nil
 	case err != nil:
 		return err
-	case image.Replaced, image.File.isKnown() && !now.id.is(image.File) && !isRewritten:
+	case image.Replaced, image.File.isKnown() && !now.id.is(image.File) && !isRewritten && !b.hasMoved(image, now):
 		return fmt.Errorf("%s has been replaced since the domain opened it, and may lack the guest's writes; put the domain's own file back at that path", path)
 	case image.Data != nil && now.id.is(image.File):
 		return b.checkFile(image.Data.Path, *image.Data, isTop)

@@ -321,6 +321,11 @@ func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
 			return nil, nil
 		}
 		disks := newIdentifier(user, &lastImages{}).disks(d.xml.Devices.Disks, func(drive libvirtxml.DomainDisk) []layer {
+			if top := r.Daemon.layerOf(drive.Source, "").Path; top != "" {
+				if _, err := user.stat(top); errors.Is(err, os.ErrNotExist) {
+					return nil // no run is known to have written it
+				}
+			}
 			return r.layersAtBoot(user, drive)
 		})
 		return &lastImages{User: user, Disks: disks, Ended: time.Now()}, nil
