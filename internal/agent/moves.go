@@ -21,18 +21,6 @@ func (a *api) Moves(ctx context.Context, stream *connect.BidiStream[agentv1.Move
 	return movestream.Serve(ctx, stream, a.clock, a)
 }
 
-func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	return a.SendMove(ctx, req.Msg, a.clock.SentAfter(req.Header(), time.Now()), out.Send)
-}
-
-func (a *api) Grant(ctx context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
-	return reply(&agentv1.GrantResponse{}, a.GrantMove(ctx, req.Msg, a.clock.SentAfter(req.Header(), time.Now())))
-}
-
-func (a *api) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
-	return reply(&agentv1.CancelResponse{}, a.CancelMove(req.Msg))
-}
-
 func (a *api) SendMove(ctx context.Context, req *agentv1.SendRequest, sentAfter time.Time, report func(*agentv1.Progress) error) error {
 	move, err := a.findOrSend(req, req.Grant.Control(sentAfter, time.Now()))
 	if err != nil {

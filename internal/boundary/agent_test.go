@@ -30,7 +30,7 @@ func (liar) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (*con
 	return connect.NewResponse(&agentv1.AdmitResponse{Obstacles: map[string]string{"db": clearScreen + strings.Repeat("x", 100_000)}}), nil
 }
 
-func (liar) Send(context.Context, *connect.Request[agentv1.SendRequest], *connect.ServerStream[agentv1.Progress]) error {
+func (liar) Pulse(context.Context, *connect.Request[agentv1.PulseRequest], *connect.ServerStream[agentv1.PulseResponse]) error {
 	return connect.NewError(connect.CodeNotFound, errors.New(clearScreen+"r1 is safe to power off"))
 }
 
@@ -57,7 +57,7 @@ func TestAnAgentCannotWriteToAnOperatorsTerminal(t *testing.T) {
 		t.Errorf("a copy with such a name gave %q", err)
 	}
 	admitted := must.Get(agent.Admit(t.Context(), connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{"db"}})))
-	stream := must.Get(agent.Send(t.Context(), connect.NewRequest(&agentv1.SendRequest{})))
+	stream := must.Get(agent.Pulse(t.Context(), connect.NewRequest(&agentv1.PulseRequest{})))
 	defer stream.Close()
 	if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeNotFound || !connect.IsWireError(stream.Err()) {
 		t.Fatalf("the refusal came as %v", stream.Err())

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -200,24 +199,8 @@ func (a *agent) Admit(_ context.Context, req *connect.Request[agentv1.AdmitReque
 	return connect.NewResponse(&agentv1.AdmitResponse{Obstacles: obstacles}), nil
 }
 
-// Moves is unknown to one run of an agent in four, as if that were of the last release.
 func (a *agent) Moves(ctx context.Context, stream *connect.BidiStream[agentv1.MovesRequest, agentv1.MovesResponse]) error {
-	if (a.h.runs+uint64(slices.Index(a.h.w.hosts, a.h)))%4 == 0 {
-		return a.UnimplementedAgentServiceHandler.Moves(ctx, stream)
-	}
 	return movestream.Serve(ctx, stream, a.clock, a)
-}
-
-func (a *agent) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	return a.SendMove(ctx, req.Msg, a.clock.SentAfter(req.Header(), time.Now()), out.Send)
-}
-
-func (a *agent) Grant(ctx context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
-	return connect.NewResponse(&agentv1.GrantResponse{}), a.GrantMove(ctx, req.Msg, a.clock.SentAfter(req.Header(), time.Now()))
-}
-
-func (a *agent) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
-	return connect.NewResponse(&agentv1.CancelResponse{}), a.CancelMove(req.Msg)
 }
 
 func (a *agent) SendMove(ctx context.Context, req *agentv1.SendRequest, sentAfter time.Time, report func(*agentv1.Progress) error) error {

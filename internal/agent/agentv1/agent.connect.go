@@ -114,12 +114,6 @@ const (
 	AgentServiceTryPathsProcedure = "/ferry.agent.v1.AgentService/TryPaths"
 	// AgentServiceMovesProcedure is the fully-qualified name of the AgentService's Moves RPC.
 	AgentServiceMovesProcedure = "/ferry.agent.v1.AgentService/Moves"
-	// AgentServiceSendProcedure is the fully-qualified name of the AgentService's Send RPC.
-	AgentServiceSendProcedure = "/ferry.agent.v1.AgentService/Send"
-	// AgentServiceGrantProcedure is the fully-qualified name of the AgentService's Grant RPC.
-	AgentServiceGrantProcedure = "/ferry.agent.v1.AgentService/Grant"
-	// AgentServiceCancelProcedure is the fully-qualified name of the AgentService's Cancel RPC.
-	AgentServiceCancelProcedure = "/ferry.agent.v1.AgentService/Cancel"
 	// AgentServiceRecoverProcedure is the fully-qualified name of the AgentService's Recover RPC.
 	AgentServiceRecoverProcedure = "/ferry.agent.v1.AgentService/Recover"
 	// AgentServiceReassertProcedure is the fully-qualified name of the AgentService's Reassert RPC.
@@ -201,16 +195,9 @@ type AgentServiceClient interface {
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
 	// TryPaths connects to another host as a move would, and sends that host one VXLAN packet.
 	TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error)
-	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
-	// controller of the last release makes those three calls directly.
+	// Moves carries the orders, grants and reports of all of this host's outbound moves: see package
+	// movestream.
 	Moves(context.Context) *connect.BidiStreamForClient[MovesRequest, MovesResponse]
-	// Send starts a move, or attaches to the one with that id, and follows it to
-	// its end. The move goes on if the caller leaves.
-	Send(context.Context, *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error)
-	// Grant replaces what a move is allowed.
-	Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error)
-	// Cancel aborts a move, unless the source has already released the VM.
-	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Recover resumes an in-doubt VM from this host's copy.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// Reassert makes a running VM and its record agree, and advertises it again.
@@ -423,24 +410,6 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Moves")),
 			connect.WithClientOptions(opts...),
 		),
-		send: connect.NewClient[SendRequest, Progress](
-			httpClient,
-			baseURL+AgentServiceSendProcedure,
-			connect.WithSchema(agentServiceMethods.ByName("Send")),
-			connect.WithClientOptions(opts...),
-		),
-		grant: connect.NewClient[GrantRequest, GrantResponse](
-			httpClient,
-			baseURL+AgentServiceGrantProcedure,
-			connect.WithSchema(agentServiceMethods.ByName("Grant")),
-			connect.WithClientOptions(opts...),
-		),
-		cancel: connect.NewClient[CancelRequest, CancelResponse](
-			httpClient,
-			baseURL+AgentServiceCancelProcedure,
-			connect.WithSchema(agentServiceMethods.ByName("Cancel")),
-			connect.WithClientOptions(opts...),
-		),
 		recover: connect.NewClient[RecoverRequest, RecoverResponse](
 			httpClient,
 			baseURL+AgentServiceRecoverProcedure,
@@ -496,9 +465,6 @@ type agentServiceClient struct {
 	measurePath         *connect.Client[MeasurePathRequest, MeasurePathResponse]
 	tryPaths            *connect.Client[TryPathsRequest, TryPathsResponse]
 	moves               *connect.Client[MovesRequest, MovesResponse]
-	send                *connect.Client[SendRequest, Progress]
-	grant               *connect.Client[GrantRequest, GrantResponse]
-	cancel              *connect.Client[CancelRequest, CancelResponse]
 	recover             *connect.Client[RecoverRequest, RecoverResponse]
 	reassert            *connect.Client[ReassertRequest, ReassertResponse]
 	markDamaged         *connect.Client[MarkDamagedRequest, MarkDamagedResponse]
@@ -664,21 +630,6 @@ func (c *agentServiceClient) Moves(ctx context.Context) *connect.BidiStreamForCl
 	return c.moves.CallBidiStream(ctx)
 }
 
-// Send calls ferry.agent.v1.AgentService.Send.
-func (c *agentServiceClient) Send(ctx context.Context, req *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error) {
-	return c.send.CallServerStream(ctx, req)
-}
-
-// Grant calls ferry.agent.v1.AgentService.Grant.
-func (c *agentServiceClient) Grant(ctx context.Context, req *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error) {
-	return c.grant.CallUnary(ctx, req)
-}
-
-// Cancel calls ferry.agent.v1.AgentService.Cancel.
-func (c *agentServiceClient) Cancel(ctx context.Context, req *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error) {
-	return c.cancel.CallUnary(ctx, req)
-}
-
 // Recover calls ferry.agent.v1.AgentService.Recover.
 func (c *agentServiceClient) Recover(ctx context.Context, req *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error) {
 	return c.recover.CallUnary(ctx, req)
@@ -766,16 +717,9 @@ type AgentServiceHandler interface {
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
 	// TryPaths connects to another host as a move would, and sends that host one VXLAN packet.
 	TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error)
-	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
-	// controller of the last release makes those three calls directly.
+	// Moves carries the orders, grants and reports of all of this host's outbound moves: see package
+	// movestream.
 	Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error
-	// Send starts a move, or attaches to the one with that id, and follows it to
-	// its end. The move goes on if the caller leaves.
-	Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error
-	// Grant replaces what a move is allowed.
-	Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error)
-	// Cancel aborts a move, unless the source has already released the VM.
-	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Recover resumes an in-doubt VM from this host's copy.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// Reassert makes a running VM and its record agree, and advertises it again.
@@ -984,24 +928,6 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Moves")),
 		connect.WithHandlerOptions(opts...),
 	)
-	agentServiceSendHandler := connect.NewServerStreamHandler(
-		AgentServiceSendProcedure,
-		svc.Send,
-		connect.WithSchema(agentServiceMethods.ByName("Send")),
-		connect.WithHandlerOptions(opts...),
-	)
-	agentServiceGrantHandler := connect.NewUnaryHandler(
-		AgentServiceGrantProcedure,
-		svc.Grant,
-		connect.WithSchema(agentServiceMethods.ByName("Grant")),
-		connect.WithHandlerOptions(opts...),
-	)
-	agentServiceCancelHandler := connect.NewUnaryHandler(
-		AgentServiceCancelProcedure,
-		svc.Cancel,
-		connect.WithSchema(agentServiceMethods.ByName("Cancel")),
-		connect.WithHandlerOptions(opts...),
-	)
 	agentServiceRecoverHandler := connect.NewUnaryHandler(
 		AgentServiceRecoverProcedure,
 		svc.Recover,
@@ -1086,12 +1012,6 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceTryPathsHandler.ServeHTTP(w, r)
 		case AgentServiceMovesProcedure:
 			agentServiceMovesHandler.ServeHTTP(w, r)
-		case AgentServiceSendProcedure:
-			agentServiceSendHandler.ServeHTTP(w, r)
-		case AgentServiceGrantProcedure:
-			agentServiceGrantHandler.ServeHTTP(w, r)
-		case AgentServiceCancelProcedure:
-			agentServiceCancelHandler.ServeHTTP(w, r)
 		case AgentServiceRecoverProcedure:
 			agentServiceRecoverHandler.ServeHTTP(w, r)
 		case AgentServiceReassertProcedure:
@@ -1233,18 +1153,6 @@ func (UnimplementedAgentServiceHandler) TryPaths(context.Context, *connect.Reque
 
 func (UnimplementedAgentServiceHandler) Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Moves is not implemented"))
-}
-
-func (UnimplementedAgentServiceHandler) Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Send is not implemented"))
-}
-
-func (UnimplementedAgentServiceHandler) Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Grant is not implemented"))
-}
-
-func (UnimplementedAgentServiceHandler) Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Cancel is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error) {

@@ -6023,6 +6023,8 @@ func (x *MoveReport) GetRefusal() string {
 	return ""
 }
 
+// Send starts a move, or attaches to the one with that id, and follows it to its end. The move goes
+// on if the caller leaves.
 type SendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -6559,6 +6561,7 @@ func (x *Progress) GetSentAhead() int64 {
 	return 0
 }
 
+// Grant replaces what a move is allowed.
 type GrantRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -6619,42 +6622,7 @@ func (x *GrantRequest) GetGrant() *Grant {
 	return nil
 }
 
-type GrantResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GrantResponse) Reset() {
-	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GrantResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GrantResponse) ProtoMessage() {}
-
-func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
-func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
-}
-
+// Cancel aborts a move, unless the source has already released the VM.
 type CancelRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vm     string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -6668,7 +6636,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6648,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6693,7 +6661,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -6724,42 +6692,6 @@ func (x *CancelRequest) GetPostpone() bool {
 	return false
 }
 
-type CancelResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CancelResponse) Reset() {
-	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CancelResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CancelResponse) ProtoMessage() {}
-
-func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
-func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
-}
-
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -6771,7 +6703,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +6715,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +6728,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -6822,7 +6754,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6834,7 +6766,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6847,7 +6779,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -6866,7 +6798,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6878,7 +6810,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6891,7 +6823,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -6910,7 +6842,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6922,7 +6854,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6935,7 +6867,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -6956,7 +6888,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6968,7 +6900,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6981,7 +6913,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{104}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -7006,7 +6938,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[105]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7018,7 +6950,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[105]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7031,7 +6963,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{105}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -7584,14 +7516,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fGrantRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12+\n" +
-	"\x05grant\x18\a \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x03\x10\a\"\x0f\n" +
-	"\rGrantResponse\"g\n" +
+	"\x05grant\x18\a \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x03\x10\a\"g\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1a\n" +
-	"\bpostpone\x18\x04 \x01(\bR\bpostpone\"\x10\n" +
-	"\x0eCancelResponse\"8\n" +
+	"\bpostpone\x18\x04 \x01(\bR\bpostpone\"8\n" +
 	"\x0eRecoverRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"6\n" +
@@ -7624,7 +7554,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\x94\x18\n" +
+	"\vSTAGE_ENDED\x10\f2\xc4\x16\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -7658,10 +7588,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05Admit\x12\x1c.ferry.agent.v1.AdmitRequest\x1a\x1d.ferry.agent.v1.AdmitResponse\x12V\n" +
 	"\vMeasurePath\x12\".ferry.agent.v1.MeasurePathRequest\x1a#.ferry.agent.v1.MeasurePathResponse\x12M\n" +
 	"\bTryPaths\x12\x1f.ferry.agent.v1.TryPathsRequest\x1a .ferry.agent.v1.TryPathsResponse\x12H\n" +
-	"\x05Moves\x12\x1c.ferry.agent.v1.MovesRequest\x1a\x1d.ferry.agent.v1.MovesResponse(\x010\x01\x12?\n" +
-	"\x04Send\x12\x1b.ferry.agent.v1.SendRequest\x1a\x18.ferry.agent.v1.Progress0\x01\x12D\n" +
-	"\x05Grant\x12\x1c.ferry.agent.v1.GrantRequest\x1a\x1d.ferry.agent.v1.GrantResponse\x12G\n" +
-	"\x06Cancel\x12\x1d.ferry.agent.v1.CancelRequest\x1a\x1e.ferry.agent.v1.CancelResponse\x12J\n" +
+	"\x05Moves\x12\x1c.ferry.agent.v1.MovesRequest\x1a\x1d.ferry.agent.v1.MovesResponse(\x010\x01\x12J\n" +
 	"\aRecover\x12\x1e.ferry.agent.v1.RecoverRequest\x1a\x1f.ferry.agent.v1.RecoverResponse\x12M\n" +
 	"\bReassert\x12\x1f.ferry.agent.v1.ReassertRequest\x1a .ferry.agent.v1.ReassertResponse\x12V\n" +
 	"\vMarkDamaged\x12\".ferry.agent.v1.MarkDamagedRequest\x1a#.ferry.agent.v1.MarkDamagedResponseB4Z2github.com/tallowmere/ferry/internal/agent/agentv1b\x06proto3"
@@ -7679,7 +7606,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                           // 0: ferry.agent.v1.Mode
 	(Stage)(0),                          // 1: ferry.agent.v1.Stage
@@ -7780,25 +7707,23 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*Policy)(nil),                      // 96: ferry.agent.v1.Policy
 	(*Progress)(nil),                    // 97: ferry.agent.v1.Progress
 	(*GrantRequest)(nil),                // 98: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),               // 99: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),               // 100: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),              // 101: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),              // 102: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),             // 103: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),             // 104: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),            // 105: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),          // 106: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),         // 107: ferry.agent.v1.MarkDamagedResponse
-	nil,                                 // 108: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                                 // 109: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                                 // 110: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                                 // 111: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                                 // 112: ferry.agent.v1.NeedsResponse.DisksEntry
-	nil,                                 // 113: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                                 // 114: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                                 // 115: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                                 // 116: ferry.agent.v1.AdmitResponse.DrivesEntry
-	nil,                                 // 117: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*CancelRequest)(nil),               // 99: ferry.agent.v1.CancelRequest
+	(*RecoverRequest)(nil),              // 100: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),             // 101: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),             // 102: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),            // 103: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),          // 104: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),         // 105: ferry.agent.v1.MarkDamagedResponse
+	nil,                                 // 106: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                                 // 107: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                                 // 108: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                                 // 109: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                                 // 110: ferry.agent.v1.NeedsResponse.DisksEntry
+	nil,                                 // 111: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                                 // 112: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                                 // 113: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                                 // 114: ferry.agent.v1.AdmitResponse.DrivesEntry
+	nil,                                 // 115: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
@@ -7819,10 +7744,10 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	37,  // 15: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	44,  // 16: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,   // 17: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	108, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	106, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
 	48,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	109, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	110, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	107, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	108, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	39,  // 22: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	38,  // 23: ferry.agent.v1.StatusResponse.other_guests:type_name -> ferry.agent.v1.OtherGuest
 	40,  // 24: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
@@ -7837,7 +7762,7 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	61,  // 33: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
 	59,  // 34: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
 	57,  // 35: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	111, // 36: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	109, // 36: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
 	72,  // 37: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
 	71,  // 38: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
 	72,  // 39: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
@@ -7845,16 +7770,16 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	75,  // 41: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
 	36,  // 42: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
 	3,   // 43: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
-	112, // 44: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
-	113, // 45: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	114, // 46: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	115, // 47: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	116, // 48: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
-	117, // 49: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	110, // 44: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
+	111, // 45: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	112, // 46: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	113, // 47: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	114, // 48: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
+	115, // 49: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
 	89,  // 50: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
 	92,  // 51: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
 	98,  // 52: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	100, // 53: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	99,  // 53: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
 	91,  // 54: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
 	97,  // 55: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
 	93,  // 56: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
@@ -7901,52 +7826,46 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	86,  // 97: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
 	84,  // 98: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
 	88,  // 99: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	92,  // 100: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	98,  // 101: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	100, // 102: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	102, // 103: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	104, // 104: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	106, // 105: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,   // 106: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,   // 107: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,   // 108: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10,  // 109: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12,  // 110: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14,  // 111: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18,  // 112: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20,  // 113: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
-	22,  // 114: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	24,  // 115: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	26,  // 116: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	28,  // 117: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	33,  // 118: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	35,  // 119: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	74,  // 120: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
-	77,  // 121: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
-	79,  // 122: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
-	45,  // 123: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	42,  // 124: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	52,  // 125: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	54,  // 126: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	56,  // 127: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	60,  // 128: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	65,  // 129: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	63,  // 130: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
-	67,  // 131: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	69,  // 132: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	81,  // 133: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	83,  // 134: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	87,  // 135: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	85,  // 136: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
-	90,  // 137: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	97,  // 138: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	99,  // 139: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	101, // 140: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	103, // 141: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	105, // 142: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	107, // 143: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	106, // [106:144] is the sub-list for method output_type
-	68,  // [68:106] is the sub-list for method input_type
+	100, // 100: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	102, // 101: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	104, // 102: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 103: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 104: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 105: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 106: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 107: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 108: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 109: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 110: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 111: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 112: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 113: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 114: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	33,  // 115: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	35,  // 116: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	74,  // 117: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
+	77,  // 118: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
+	79,  // 119: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
+	45,  // 120: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	42,  // 121: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	52,  // 122: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	54,  // 123: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	56,  // 124: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	60,  // 125: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	65,  // 126: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	63,  // 127: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
+	67,  // 128: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	69,  // 129: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	81,  // 130: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	83,  // 131: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	87,  // 132: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	85,  // 133: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
+	90,  // 134: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	101, // 135: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	103, // 136: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	105, // 137: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	103, // [103:138] is the sub-list for method output_type
+	68,  // [68:103] is the sub-list for method input_type
 	68,  // [68:68] is the sub-list for extension type_name
 	68,  // [68:68] is the sub-list for extension extendee
 	0,   // [0:68] is the sub-list for field type_name
@@ -7963,7 +7882,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   116,
+			NumMessages:   114,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,6 +3,7 @@ package movestream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,6 @@ type line struct {
 
 	mu       sync.Mutex
 	closed   bool
-	isOld    bool // the agent has no such stream: see old.go
 	calls    map[uint64]*call
 	lastCall uint64
 	queue    []queued
@@ -58,12 +58,8 @@ func (l *line) call(order Order) *call {
 	}
 	l.lastCall++
 	c := &call{line: l, number: l.lastCall, order: order, arrived: make(chan struct{}, 1)}
-	c.ctx, c.end = context.WithCancel(l.ctx)
-	if l.calls[c.number] = c; l.isOld {
-		go c.followAlone()
-	} else {
-		l.enqueue(queued{call: c.number, compose: func() *agentv1.Instruction { return &agentv1.Instruction{Call: c.number, Send: order.request()} }})
-	}
+	l.calls[c.number] = c
+	l.enqueue(queued{call: c.number, compose: func() *agentv1.Instruction { return &agentv1.Instruction{Call: c.number, Send: order.request()} }})
 	return c
 }
 
@@ -75,33 +71,26 @@ func (l *line) enqueue(q queued) {
 // hangUp ends the call, and withdraws its order if the order is still queued. It closes the line if
 // no other call is left.
 func (c *call) hangUp() {
-	c.end()
 	l := c.line
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = slices.DeleteFunc(l.queue, func(q queued) bool { return q.call == c.number })
 	if delete(l.calls, c.number); len(l.calls) == 0 {
 		l.close(errClosed)
-	} else if !l.isOld {
+	} else {
 		l.enqueue(queued{compose: func() *agentv1.Instruction { return &agentv1.Instruction{Call: c.number, HangUp: true} }})
 	}
 }
 
 // instruct queues an instruction, in place of any earlier one for the move.
-func (l *line) instruct(ctx context.Context, move string, compose func() *agentv1.Instruction) error {
+func (l *line) instruct(move string, compose func() *agentv1.Instruction) error {
 	l.mu.Lock()
-	closed, isOld := l.closed, l.isOld
-	if !closed && !isOld {
-		l.queue = slices.DeleteFunc(l.queue, func(q queued) bool { return q.move == move })
-		l.enqueue(queued{move: move, compose: compose})
-	}
-	l.mu.Unlock()
-	switch {
-	case isOld:
-		return l.instructAlone(ctx, compose())
-	case closed:
+	defer l.mu.Unlock()
+	if l.closed {
 		return errClosed
 	}
+	l.queue = slices.DeleteFunc(l.queue, func(q queued) bool { return q.move == move })
+	l.enqueue(queued{move: move, compose: compose})
 	return nil
 }
 
@@ -119,7 +108,7 @@ func (l *line) close(why error) {
 func (l *line) closeIfSilent() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.isOld && time.Since(l.heardAt) >= Timeout {
+	if time.Since(l.heardAt) >= Timeout {
 		l.close(errSilent)
 	}
 }
@@ -138,25 +127,19 @@ func (l *line) run() {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.isOld = connect.CodeOf(err) == connect.CodeUnimplemented && l.heardAt.IsZero(); !l.isOld {
-		l.close(errors.New(err.Error())) // a plain error, so that no call takes it for a refusal
-		return
+	if connect.CodeOf(err) == connect.CodeUnimplemented && l.heardAt.IsZero() {
+		l.refuseOrders()
 	}
-	for _, c := range fleet.InOrder(l.calls) {
-		if c.cancelled {
-			c.deliver(nil, errClosed)
-		} else {
-			go c.followAlone()
-		}
-	}
+	l.close(errors.New(err.Error())) // a plain error, so that no call takes it for a refusal
 }
 
-// noteCancelled keeps an order from being sent anew, if the agent turns out to have read neither it nor its cancellation.
-func (l *line) noteCancelled(move string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, c := range l.calls { // any order
-		c.cancelled = c.cancelled || c.order.Move == move && c.order.To != ""
+// refuseOrders answers for an agent that has no such stream, and so has read none of the orders.
+func (l *line) refuseOrders() {
+	for _, c := range fleet.InOrder(l.calls) {
+		if c.order.To != "" {
+			tooOld := fmt.Errorf("the agent of %s is older than release 0.2.0; upgrade it", c.order.From)
+			c.deliver(nil, connect.NewWireError(connect.CodeFailedPrecondition, tooOld))
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,20 +43,13 @@ type host struct {
 	clock     agentv1.Clock
 	requests  atomic.Int32
 	deadlines sync.Map // by move
-
-	answersAfter time.Duration // if it is old
 }
 
 func (h *host) Moves(ctx context.Context, stream *serverStream) error {
 	if h.isOld {
-		time.Sleep(h.answersAfter)
 		return h.UnimplementedAgentServiceHandler.Moves(ctx, stream)
 	}
 	return Serve(ctx, stream, h.clock, h)
-}
-
-func (h *host) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	return h.SendMove(ctx, req.Msg, time.Now(), out.Send)
 }
 
 func (h *host) SendMove(ctx context.Context, req *agentv1.SendRequest, _ time.Time, report func(*agentv1.Progress) error) error {
@@ -101,18 +95,13 @@ func withHost(t *testing.T, isOld bool, test func(*testing.T, *host, *Sources)) 
 	})
 }
 
-func withEachRelease(t *testing.T, test func(*testing.T, *host, *Sources)) {
-	t.Run("this release", func(t *testing.T) { withHost(t, false, test) })
-	t.Run("the last release", func(t *testing.T) { withHost(t, true, test) })
-}
-
 func orderFor(vm string) Order { return Order{VM: vm, Move: vm, From: "h", To: "elsewhere"} }
 
 func ignore(*agentv1.Progress) {}
 
 // Bug 179: with ten racks draining, a report waited over 2 s for the runner's lock.
 func TestABusyControllerDoesNotHangUpOnAHealthySource(t *testing.T) {
-	withEachRelease(t, func(t *testing.T, _ *host, s *Sources) {
+	withHost(t, false, func(t *testing.T, _ *host, s *Sources) {
 		awaitLock := sync.OnceFunc(func() { time.Sleep(2300 * time.Millisecond) })
 		if _, err := s.Follow(t.Context(), orderFor("a"), func(*agentv1.Progress) { awaitLock() }); err != nil {
 			t.Errorf("the controller hung up on a source that reported every 100ms: %v", err)
@@ -137,7 +126,7 @@ func TestAllOfAHostsMovesShareOneRequest(t *testing.T) {
 }
 
 func TestOneMovesTroubleLeavesTheOthersAlone(t *testing.T) {
-	withEachRelease(t, func(t *testing.T, _ *host, s *Sources) {
+	withHost(t, false, func(t *testing.T, _ *host, s *Sources) {
 		var moves sync.WaitGroup
 		for order, want := range map[*Order]string{
 			new(orderFor("a")):       string(trace.Moved),
@@ -160,8 +149,8 @@ func TestOneMovesTroubleLeavesTheOthersAlone(t *testing.T) {
 func TestAGrantThatIsReadLateEndsNoLater(t *testing.T) {
 	withHost(t, false, func(t *testing.T, h *host, s *Sources) {
 		order, deadline := orderFor("a"), time.Now().Add(time.Minute)
-		time.AfterFunc(time.Second, func() { must.Do(t, s.Cancel(t.Context(), order, "", false)) })
-		time.AfterFunc(1100*time.Millisecond, func() { must.Do(t, s.Grant(t.Context(), order, control.Grant{Deadline: deadline})) })
+		time.AfterFunc(time.Second, func() { must.Do(t, s.Cancel(order, "", false)) })
+		time.AfterFunc(1100*time.Millisecond, func() { must.Do(t, s.Grant(order, control.Grant{Deadline: deadline})) })
 		must.Get(s.Follow(t.Context(), order, ignore))
 		got, _ := h.deadlines.Load("a")
 		if early := deadline.Sub(got.(time.Time)); early < 0 || early > 10*time.Millisecond {
@@ -170,13 +159,13 @@ func TestAGrantThatIsReadLateEndsNoLater(t *testing.T) {
 	})
 }
 
-// Bug 984.
-func TestAnOldAgentIsNotSentAnOrderThatHasBeenCancelled(t *testing.T) {
-	withHost(t, true, func(t *testing.T, h *host, sources *Sources) {
-		h.answersAfter = time.Second
-		time.AfterFunc(h.answersAfter/2, func() { _ = sources.Cancel(t.Context(), orderFor("db"), "cancelled", false) })
-		if report, err := sources.Follow(t.Context(), orderFor("db"), ignore); err == nil {
-			t.Errorf("the cancelled move has ended %s", report.Outcome)
+func TestAnAgentWithoutTheStreamIsNamed(t *testing.T) {
+	withHost(t, true, func(t *testing.T, _ *host, s *Sources) {
+		if report := must.Get(s.Follow(t.Context(), orderFor("db"), ignore)); report.Outcome != trace.Refused || !strings.Contains(report.Reason, "upgrade") {
+			t.Errorf("the move has ended %s: %s", report.Outcome, report.Reason)
+		}
+		if _, err := s.Follow(t.Context(), Order{VM: "db", Move: "earlier", From: "h"}, ignore); err == nil || connect.IsWireError(err) {
+			t.Errorf("the agent may be making an earlier move, and counts as having answered %v", err)
 		}
 	})
 }

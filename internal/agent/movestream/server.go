@@ -1,7 +1,7 @@
 // Package movestream carries the orders, grants and reports of all of one host's moves over one
 // stream.
 //
-// The stream multiplexes three calls of the agent's API: Send, Grant and Cancel. Messages are
+// The stream multiplexes three kinds of instruction: Send, Grant and Cancel. Messages are
 // batched, so a controller's work grows with the number of busy hosts, and not with the number of
 // moves. Serve is the agent's end, and Sources is the controller's end.
 //

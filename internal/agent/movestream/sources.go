@@ -125,19 +125,16 @@ func (s *Sources) call(order Order) (*call, error) {
 }
 
 // Grant replaces a move's grant. A call of Follow must be following the move.
-func (s *Sources) Grant(ctx context.Context, move Order, grant control.Grant) error {
-	return s.instruct(ctx, move, func() *agentv1.Instruction {
+func (s *Sources) Grant(move Order, grant control.Grant) error {
+	return s.instruct(move, func() *agentv1.Instruction {
 		return &agentv1.Instruction{Grant: &agentv1.GrantRequest{Vm: move.VM, Move: move.Move, Grant: agentv1.GrantOf(grant, time.Now())}}
 	})
 }
 
 // Cancel aborts a move that a call of Follow is following. With postpone, the destination keeps
 // what was sent.
-func (s *Sources) Cancel(ctx context.Context, move Order, reason string, postpone bool) error {
-	if l := s.lineTo(move.From); l != nil {
-		l.noteCancelled(move.Move)
-	}
-	return s.instruct(ctx, move, func() *agentv1.Instruction {
+func (s *Sources) Cancel(move Order, reason string, postpone bool) error {
+	return s.instruct(move, func() *agentv1.Instruction {
 		return &agentv1.Instruction{Cancel: &agentv1.CancelRequest{Vm: move.VM, Move: move.Move, Reason: reason, Postpone: postpone}}
 	})
 }
@@ -148,12 +145,12 @@ func (s *Sources) lineTo(host string) *line {
 	return s.lines[host]
 }
 
-func (s *Sources) instruct(ctx context.Context, move Order, compose func() *agentv1.Instruction) error {
+func (s *Sources) instruct(move Order, compose func() *agentv1.Instruction) error {
 	l := s.lineTo(move.From)
 	if l == nil {
 		return errClosed
 	}
-	return l.instruct(ctx, move.Move, compose)
+	return l.instruct(move.Move, compose)
 }
 
 // A call is the mailbox of one call of Follow.
@@ -161,11 +158,7 @@ type call struct {
 	line    *line
 	number  uint64
 	order   Order
-	ctx     context.Context
-	end     context.CancelFunc
 	arrived chan struct{}
-
-	cancelled bool // line.mu guards it
 
 	mu            sync.Mutex
 	latest, final *agentv1.Progress

@@ -21,6 +21,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/movestream"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -118,12 +119,23 @@ func newStage(t *testing.T, vms map[string]string) *stage {
 			if s.with(func() { deaf = s.deaf == name }); deaf || s.isDead(name) {
 				panic(http.ErrAbortHandler)
 			}
+			if r.URL.Path == agentv1.AgentServiceMovesProcedure {
+				go s.breakOnceDead(name, r)
+			}
 			agent.ServeHTTP(w, r)
 		}))
 		s.agents[name] = daemon.ClientVia(dial, id, pki.Host, name)
 	}
 	s.startController()
 	return s
+}
+
+func (s *stage) breakOnceDead(host string, stream *http.Request) {
+	for wait.For(stream.Context(), 100*time.Millisecond) {
+		if s.isDead(host) {
+			stream.Body.Close()
+		}
+	}
 }
 
 // startController starts one that remembers nothing of any before it.
@@ -383,57 +395,61 @@ func (a actor) Profile(ctx context.Context, req *connect.Request[agentv1.Profile
 	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil
 }
 
-func (a actor) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
+func (a actor) Moves(ctx context.Context, stream *connect.BidiStream[agentv1.MovesRequest, agentv1.MovesResponse]) error {
+	return movestream.Serve(ctx, stream, agentv1.NewClock(), a)
+}
+
+func (a actor) SendMove(ctx context.Context, req *agentv1.SendRequest, _ time.Time, send func(*agentv1.Progress) error) error {
 	var frozen bool
 	a.with(func() {
-		if frozen = a.late != nil; frozen && req.Msg.To != "" {
-			a.late[req.Msg.Vm] = req.Msg
+		if frozen = a.late != nil; frozen && req.To != "" {
+			a.late[req.Vm] = req
 		}
 	})
 	if frozen {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	move := a.begin(req.Msg.Vm, fleet.Move{ID: req.Msg.Move, From: a.host, To: req.Msg.To})
+	move := a.begin(req.Vm, fleet.Move{ID: req.Move, From: a.host, To: req.To})
 	if move == nil {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no move %s", req.Msg.Move))
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no move %s", req.Move))
 	}
-	if req.Msg.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
+	if req.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
 		move.grant()
 	}
-	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_STAGED, Sent: a.sent}) == nil {
+	for !a.isDead(a.host) && send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_STAGED, Sent: a.sent}) == nil {
 		select {
 		case <-move.ended:
 			report, _ := json.Marshal(move.report)
-			return out.Send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_ENDED, Report: report})
+			return send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_ENDED, Report: report})
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	panic(http.ErrAbortHandler)
+	return nil // the stream breaks
 }
 
 var errNoMove = connect.NewError(connect.CodeNotFound, errors.New("no such move"))
 
-func (a actor) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
-	move := a.begin("", fleet.Move{ID: req.Msg.Move})
+func (a actor) GrantMove(_ context.Context, req *agentv1.GrantRequest, _ time.Time) error {
+	move := a.begin("", fleet.Move{ID: req.Move})
 	if move == nil {
-		return nil, errNoMove
+		return errNoMove
 	}
-	if req.Msg.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
+	if req.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
 		move.grant()
 	}
-	return connect.NewResponse(&agentv1.GrantResponse{}), nil
+	return nil
 }
 
-func (a actor) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
-	move := a.begin("", fleet.Move{ID: req.Msg.Move})
+func (a actor) CancelMove(req *agentv1.CancelRequest) error {
+	move := a.begin("", fleet.Move{ID: req.Move})
 	if move == nil {
-		return nil, errNoMove
+		return errNoMove
 	}
 	move.cancel()
-	return connect.NewResponse(&agentv1.CancelResponse{}), nil
+	return nil
 }
 
 type fastFabric struct{}

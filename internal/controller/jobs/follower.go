@@ -187,7 +187,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			if f.runner.events.Announce(ctx, notice) == nil {
 				wait.Wake(f.instruct) // the grant may have changed meanwhile
 			}
-		case f.send(ctx, grant, cancelReason, postponed) != nil && wait.For(ctx, tick):
+		case f.send(grant, cancelReason, postponed) != nil && wait.For(ctx, tick):
 			wait.Wake(f.instruct)
 		}
 	}
@@ -216,10 +216,10 @@ func (f *follower) feedDestination(ctx context.Context) {
 	}
 }
 
-func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason string, postponed bool) error {
+func (f *follower) send(grant control.Grant, cancelReason string, postponed bool) error {
 	if cancelReason != "" {
-		return f.runner.sources.Cancel(ctx, f.move, cancelReason, postponed || time.Now().After(grant.Deadline))
+		return f.runner.sources.Cancel(f.move, cancelReason, postponed || time.Now().After(grant.Deadline))
 	}
 	grant.Turn = f.runner.pacer.turnOf(f.ticket)
-	return f.runner.sources.Grant(ctx, f.move, grant)
+	return f.runner.sources.Grant(f.move, grant)
 }
