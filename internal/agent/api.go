@@ -162,7 +162,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		if !ledgerAgrees(now, status.Incarnation) {
 			status.Incarnation = ""
 		}
-		status.Copies = append(status.Copies, withQEMU(describeCopy(vm.Spec(), now), vm))
+		status.Copies = append(status.Copies, withSoftware(describeCopy(vm.Spec(), now), vm))
 	}
 	for _, vm := range unadopted {
 		if vm.RecordedUnder != status.Incarnation {
@@ -171,7 +171,6 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
 	status.LacksRoutes = a.routes.Overdue()
-	status.ReadsSignedSettings = true // a controller of the previous release sends no VM here otherwise
 	status.Run, status.AfterStop = a.run.id, a.run.afterStop
 	status.RefusedRack = a.registration.refusedRack()
 	status.TakesPushes = a.takePushKey(req.Msg.PushKey)

@@ -62,8 +62,9 @@ func (a *api) addSoftware(status *agentv1.StatusResponse) {
 	}
 }
 
-// withQEMU adds to the description of a copy the QEMU that runs it, if one does, and whether its guest is booting.
-func withQEMU(described *agentv1.Copy, vm *localvm.Copy) *agentv1.Copy {
+// withSoftware adds to the description of a copy what runs it, and whether its guest is booting.
+func withSoftware(described *agentv1.Copy, vm *localvm.Copy) *agentv1.Copy {
+	described.OldKeeper = vm.Keeper() != nil && vm.Keeper().HasOldKeeper()
 	if vm.Spec().Hypervisor.Abilities().Machine {
 		described.Qemu, described.QemuReplaced = software.QEMUOf(vm.HypervisorPid())
 		bootedHere := fleet.Gate(described.Gate) == fleet.Running && described.Move == "" && described.Lineage == 0

@@ -48,3 +48,14 @@ func TestACheckThatFindsVMsOnADownHostTakesTheDeclarationBack(t *testing.T) {
 	r.setDead("r0h0", true)
 	r.expect(3, "host check r0 --wait 0", "NOT safe")
 }
+
+func TestAnAuditNamesAGuestWithAnOldKeeper(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "audit")
+	held := runningCopy(r.record("db"))
+	held.OldKeeper = true
+	r.hold("r0h0", "db", held)
+	r.expect(1, "audit", "db runs on r0h0 under a keeper that is too old", "ferry move db")
+}

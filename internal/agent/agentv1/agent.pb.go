@@ -2767,8 +2767,6 @@ type StatusResponse struct {
 	CutOff bool `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The host has no session with a reflector at this moment.
 	NoSession bool `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
-	// Always true. Only a controller of the previous release reads it.
-	ReadsSignedSettings bool `protobuf:"varint,50,opt,name=reads_signed_settings,json=readsSignedSettings,proto3" json:"reads_signed_settings,omitempty"`
 	// The host's estimate of the ledger's clock: the time that a leader last sent, plus the host's
 	// uptime since. Zero: not known.
 	LedgerTimeNs int64       `protobuf:"varint,51,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
@@ -2927,13 +2925,6 @@ func (x *StatusResponse) GetCutOff() bool {
 func (x *StatusResponse) GetNoSession() bool {
 	if x != nil {
 		return x.NoSession
-	}
-	return false
-}
-
-func (x *StatusResponse) GetReadsSignedSettings() bool {
-	if x != nil {
-		return x.ReadsSignedSettings
 	}
 	return false
 }
@@ -3228,7 +3219,9 @@ type Copy struct {
 	Qemu         string `protobuf:"bytes,70,opt,name=qemu,proto3" json:"qemu,omitempty"`
 	QemuReplaced bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
 	// The VM is in a group, was booted here a moment ago, and has yet to send a frame.
-	Booting       bool `protobuf:"varint,72,opt,name=booting,proto3" json:"booting,omitempty"`
+	Booting bool `protobuf:"varint,72,opt,name=booting,proto3" json:"booting,omitempty"`
+	// The keeper has no state file, so the guest could die with it.
+	OldKeeper     bool `protobuf:"varint,130,opt,name=old_keeper,json=oldKeeper,proto3" json:"old_keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3378,6 +3371,13 @@ func (x *Copy) GetQemuReplaced() bool {
 func (x *Copy) GetBooting() bool {
 	if x != nil {
 		return x.Booting
+	}
+	return false
+}
+
+func (x *Copy) GetOldKeeper() bool {
+	if x != nil {
+		return x.OldKeeper
 	}
 	return false
 }
@@ -5480,7 +5480,7 @@ type AdmitResponse struct {
 	// For each VM that would bring local disks.
 	Drives    map[string]*Drive `protobuf:"bytes,60,rep,name=drives,proto3" json:"drives,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Obstacles map[string]string `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The host can take a domain whose pages Ferry carries itself.
+	// Always true. Only a controller of 0.2.0 reads it.
 	Relays bool `protobuf:"varint,10,opt,name=relays,proto3" json:"relays,omitempty"`
 	// The host can boot a domain. With to_boot, its needs are those of Definition.packed.
 	BootsDomains bool `protobuf:"varint,20,opt,name=boots_domains,json=bootsDomains,proto3" json:"boots_domains,omitempty"`
@@ -7155,7 +7155,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe5\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x0e\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -7175,8 +7175,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12\x17\n" +
 	"\acut_off\x18! \x01(\bR\x06cutOff\x12\x1d\n" +
 	"\n" +
-	"no_session\x186 \x01(\bR\tnoSession\x122\n" +
-	"\x15reads_signed_settings\x182 \x01(\bR\x13readsSignedSettings\x127\n" +
+	"no_session\x186 \x01(\bR\tnoSession\x127\n" +
 	"\x0eledger_time_ns\x183 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\xb0\xf6\x8c\xf4\x9e\xeb?(\x00R\fledgerTimeNs\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x12R\n" +
@@ -7199,7 +7198,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01\"\x97\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01J\x04\b2\x103\"\x97\x02\n" +
 	"\bSoftware\x12-\n" +
 	"\x06kernel\x18\x01 \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x06kernel\x12)\n" +
 	"\x04qemu\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x04qemu\x12'\n" +
@@ -7215,7 +7214,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xf5\x04\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\x95\x05\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -7235,7 +7234,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\alineage\x18- \x01(\x04B\a\xbaH\x042\x02(\x00R\alineage\x12)\n" +
 	"\x04qemu\x18F \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x04qemu\x12#\n" +
 	"\rqemu_replaced\x18G \x01(\bR\fqemuReplaced\x12\x18\n" +
-	"\abooting\x18H \x01(\bR\abooting\"a\n" +
+	"\abooting\x18H \x01(\bR\abooting\x12\x1e\n" +
+	"\n" +
+	"old_keeper\x18\x82\x01 \x01(\bR\toldKeeper\"a\n" +
 	"\aEdition\x12+\n" +
 	"\afounded\x18\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\afounded\x12)\n" +
 	"\x06number\x18\x02 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\x06number\"\x84\x01\n" +

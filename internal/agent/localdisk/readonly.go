@@ -42,7 +42,7 @@ func digestEnds(path string, size fleet.Bytes) (string, error) {
 // looksTheSameHere is a quick test of a read-only file. Only the copy compares all of it.
 func (f File) looksTheSameHere() bool {
 	here, err := describe(f.Path, true)
-	return err == nil && here.Size == f.Size && (f.Ends == "" || here.Ends == f.Ends) // the last release gives no Ends
+	return err == nil && here.Size == f.Size && here.Ends == f.Ends
 }
 
 // pin notes a read-only file's state, before it is compared or once it has been filled.

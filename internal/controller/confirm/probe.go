@@ -132,8 +132,6 @@ func findDoubt(host, place string, findings []finding) (doubt, cure string) {
 	for _, f := range findings {
 		switch {
 		case !f.inPlace:
-		case connect.CodeOf(f.err) == connect.CodeUnimplemented:
-			return fmt.Sprintf("the agent of %s is too old to probe for %s", f.prober, host), cure
 		case f.err != nil:
 			return fmt.Sprintf("%s could not probe for %s: %v", f.prober, host, f.err), cure
 		case !f.works:

@@ -42,7 +42,7 @@ func (t *Tracker) KeepPushing(ctx context.Context) {
 	}
 }
 
-// pickCarriers leaves out the agents of the last release, which cannot carry routes.
+// pickCarriers leaves out the hosts whose kernels have no key, and so may be unable to carry routes.
 func pickCarriers(hosts, silent []inventory.Host) []inventory.Host {
 	return pickProbers(slices.DeleteFunc(slices.Clone(hosts), func(h inventory.Host) bool { return !h.Report.TakesPushes }), silent)
 }

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -127,7 +125,7 @@ func (m *Mover) count(ctx context.Context, hosts []string) error {
 	wait.Do(hosts, func(host string) {
 		e := m.entryOf(host)
 		listed, err := call(ctx, m, host, censusTimeout, agentv1.AgentServiceClient.ListDisks, request)
-		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // an older agent has taken no disk
+		if err != nil {
 			return
 		}
 		e.Counted, e.Labels = true, map[string]handover.DiskLabel{}

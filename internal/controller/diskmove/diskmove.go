@@ -143,7 +143,7 @@ func (m *Mover) mustMove(ctx context.Context, vm fleet.VM, to string, dryRun boo
 	case err != nil, sharesDisk(here, there), there == nil && here == nil:
 		return false, err
 	case there == nil:
-		return false, fmt.Errorf("%w: the agent of %s is too old to take a local disk", jobs.ErrUnfitHost, to)
+		return false, fmt.Errorf("%w: %s is powered off", jobs.ErrUnfitHost, to)
 	case !here.GetLocal():
 		return false, fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
 	case here.Obstacle != "":
@@ -197,8 +197,7 @@ func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
 	return other.GetVisible() && (!other.Local || other.Obstacle == "" && (owner.GetVisible() || other.UsedByOthers) && other.Label.Handover() == owner.GetLabel().Handover())
 }
 
-// inspect asks a host about the VM's disks. It returns nil if the host is powered off, or its agent
-// is too old to answer.
+// inspect asks a host about the VM's disks. It returns nil if the host is powered off.
 func (m *Mover) inspect(ctx context.Context, vm fleet.VM, host string) (*agentv1.ShowDisksResponse, error) {
 	return m.show(ctx, host, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true})
 }
@@ -207,11 +206,7 @@ func (m *Mover) show(ctx context.Context, host string, request *agentv1.ShowDisk
 	if m.isOff(host) {
 		return nil, nil
 	}
-	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, request)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, nil
-	}
-	return shown, err
+	return call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, request)
 }
 
 func (m *Mover) isOff(name string) bool {

@@ -23,9 +23,6 @@ type disks struct{ vm, id string }
 
 func (m *Mover) labelOn(ctx context.Context, d disks, host string) (handover.DiskLabel, error) {
 	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return handover.DiskLabel{}, nil
-	}
 	return shown.GetLabel().Handover(), err
 }
 

@@ -22,7 +22,6 @@ func (inv *Inventory) reportPoll(h *host, asked, ended time.Time, response *conn
 	p := health.Poll{Host: h.Name, Rack: h.Rack, Asked: asked, Ended: ended}
 	if response != nil {
 		p.Answered, p.Run, p.AfterStop = true, response.Msg.Run, response.Msg.AfterStop
-		inferUncleanBoot(response.Msg)
 	}
 	inv.tellWatcher(h, p)
 }
@@ -38,13 +37,5 @@ func (inv *Inventory) tellWatcher(h *host, p health.Poll) {
 	p.Held = h.Down || h.Cordoned && h.used == 0
 	if note := inv.pollWatcher.Load(); note != nil && h.Name != "" {
 		(*note)(p)
-	}
-}
-
-// inferUncleanBoot completes the status of an agent of the last release, which takes no pushes. It says only
-// whether its last run was stopped, as a shutdown would have done.
-func inferUncleanBoot(status *agentv1.StatusResponse) {
-	if status.Software != nil && status.Run != 0 && !status.TakesPushes && !status.AfterStop {
-		status.Software.UncleanBoot = true
 	}
 }

@@ -79,9 +79,6 @@ func (inv *Inventory) listen(ctx context.Context, name string) {
 		}
 		last, digest = now, stream.Msg().Digest
 	}
-	if connect.CodeOf(stream.Err()) == connect.CodeUnimplemented {
-		wait.For(ctx, longestPollInterval) // the agent is of the last release, and is only polled
-	}
 }
 
 // noteStalls records when this controller was frozen or had no processor, until ctx ends.

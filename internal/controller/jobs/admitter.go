@@ -365,7 +365,6 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 		} else if mayBeSent(o.Task, obstacle) {
 			obstacle = ""
 		}
-		o.Task.ToOldAgent = answers[o.Host] != nil && !answers[o.Host].Relays
 		if answers[o.Host] != nil && o.Task.Disks.Size > 0 {
 			o.Task.Disks.Drives[o.Host] = driveOf(answers[o.Host].Drives[o.Task.VM.Name])
 		}

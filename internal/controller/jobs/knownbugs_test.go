@@ -21,7 +21,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/push"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -80,29 +79,19 @@ func (l laggard) Unconfirmed(context.Context, []location.Route, []fleet.Host) []
 }
 
 func TestADeadHostKeepsNoDrainedPlaceUnsafe(t *testing.T) {
-	for name, old := range map[string]bool{"it died after its upgrade": false, "it died before its upgrade": true} {
-		t.Run(name, func(t *testing.T) {
-			onStage(t, map[string]string{"a": "r0h0", "b": "r1h1"}, func(t *testing.T, s *stage) {
-				var judge testing.TB = t
-				if old {
-					bug := knownbug.Expect(t, 777, "r1h1 would forward .* not known to take routes")
-					defer bug.End()
-					judge = bug
-				}
-				tracker := confirm.New(laggard("r1h1"), s.watchThrough(func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
-					return prober{agent, s, old && host == "r1h1"}
-				}))
-				tracker.BeginTerm()
-				go tracker.Watch(t.Context())
-				s.with(func() { s.dead["r1h1"] = true })
-				s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
-				time.Sleep(3 * confirm.UnheardFor)
-				if got := must.Get(tracker.Check(t.Context(), "r0h0")); len(got.Blockers) > 0 || len(got.PassedOver) != 1 {
-					judge.Errorf("the check passes over %v, and is blocked by %v", got.PassedOver, got.Blockers)
-				}
-			})
-		})
-	}
+	onStage(t, map[string]string{"a": "r0h0", "b": "r1h1"}, func(t *testing.T, s *stage) {
+		tracker := confirm.New(laggard("r1h1"), s.watchThrough(func(_ string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
+			return prober{AgentServiceClient: agent, stage: s}
+		}))
+		tracker.BeginTerm()
+		go tracker.Watch(t.Context())
+		s.with(func() { s.dead["r1h1"] = true })
+		s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
+		time.Sleep(3 * confirm.UnheardFor)
+		if got := must.Get(tracker.Check(t.Context(), "r0h0")); len(got.Blockers) > 0 || len(got.PassedOver) != 1 {
+			t.Errorf("the check passes over %v, and is blocked by %v", got.PassedOver, got.Blockers)
+		}
+	})
 }
 
 // A carrier notes what it is asked to push.
@@ -175,34 +164,6 @@ func TestASilentHostGetsTheRouteOfAVMWhoseHostHasBeenSilentSinceARestart(t *test
 		time.Sleep(time.Second)
 		if _, has := pushed.Load(string(route)); !has {
 			t.Error("the route is not pushed")
-		}
-	})
-}
-
-// An oldAgent says how its last run ended, but not how its host's last boot did.
-type oldAgent struct {
-	agentv1.AgentServiceClient
-	afterStop bool
-}
-
-func (a oldAgent) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
-	status, err := a.AgentServiceClient.Status(ctx, req)
-	if err == nil {
-		status.Msg.Run, status.Msg.AfterStop, status.Msg.Software = 1, a.afterStop, &agentv1.Software{Boot: "second"}
-	}
-	return status, err
-}
-
-// Bug 689.
-func TestACrashIsNoticedUnderAnAgentOfTheLastRelease(t *testing.T) {
-	onStage(t, nil, func(t *testing.T, s *stage) {
-		hosts := s.watchThrough(func(host string, agent agentv1.AgentServiceClient) agentv1.AgentServiceClient {
-			return oldAgent{agent, host != "r0h0"}
-		})
-		for _, h := range hosts.Hosts("") {
-			if h.Report.Software.UncleanBoot != (h.Name == "r0h0") {
-				t.Errorf("%s counts as having crashed: %v", h.Name, h.Report.Software.UncleanBoot)
-			}
 		}
 	})
 }

@@ -20,7 +20,6 @@ import (
 	"os"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -68,7 +67,7 @@ func Save(ctx context.Context, api ferryv1.FerryServiceClient, path string) erro
 		return err
 	}
 	rollouts, err := api.ListRollouts(ctx, &ferryv1.ListRolloutsRequest{})
-	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // the last release has no rollouts
+	if err != nil {
 		return err
 	}
 	answers := map[string]proto.Message{"ListRollouts": rollouts, "ListMaintenances": maintenances, "ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}

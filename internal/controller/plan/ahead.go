@@ -97,7 +97,7 @@ func (m *Transfer) awaitsExtraMoves() bool { return m.Job.Ahead && m.Job.HasExtr
 // Piped reports whether QEMU may have to copy the VM. It can then be neither copied ahead nor
 // throttled, and may be paused before its turn.
 func (m *Transfer) Piped() bool {
-	return m.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine && (!m.Relayed || m.ToOldAgent)
+	return m.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine && !m.Relayed
 }
 
 // goesLast reports whether a prepared flow should wait for the rest of its job. A VM that rewrites its

@@ -148,9 +148,8 @@ type Transfer struct {
 
 	Disks Disks
 
-	// Relayed is that of the VM's latest measured profile. ToOldAgent means that the latest host which
-	// it was offered to could take a domain only from QEMU. See Piped.
-	Relayed, ToOldAgent bool
+	// Relayed is that of the VM's latest measured profile. See Piped.
+	Relayed bool
 
 	// Cold means that the VM is to be shut down, and booted on its destination. It books room, and sends nothing.
 	Cold bool

@@ -54,7 +54,7 @@ func (m *Mender) renewal(ctx context.Context, name string) uint32 {
 	return handover.Renewal(vm.VM, host.Report.CopyOf(name).GetSequence())
 }
 
-// auditCopies finds the VMs that run on a host to which the ledger does not give them.
+// auditCopies finds the VMs that run on a host to which the ledger does not give them, or under an old keeper.
 func (m *Mender) auditCopies(ctx context.Context) (found []*ferryv1.WrongRecord, err error) {
 	hosts := slices.DeleteFunc(m.Fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down })
 	for names := range slices.Chunk(inventory.Names(hosts), leader.HostsAskedAtOnce) {
@@ -66,6 +66,12 @@ func (m *Mender) auditCopies(ctx context.Context) (found []*ferryv1.WrongRecord,
 	for _, name := range inventory.Names(hosts) {
 		host, _ := m.Fleet.Host(name)
 		for _, held := range host.Report.Copies {
+			if held.OldKeeper {
+				found = append(found, &ferryv1.WrongRecord{
+					Vm: held.Vm, Problem: fmt.Sprintf("%s runs on %s under a keeper that is too old to be replaced safely, and could die with it", held.Vm, name),
+					Remedy: fmt.Sprintf("run `ferry move %s` or `ferry vm reboot %[1]s`, which starts a new keeper", held.Vm),
+				})
+			}
 			record, _ := m.Fleet.VM(held.Vm)
 			if !host.Report.Runs(held.Vm) || !audit.Misplaced(record, name) {
 				continue

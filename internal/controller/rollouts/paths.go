@@ -26,8 +26,7 @@ func (r *Roller) tryPaths(ctx context.Context, rack string, hosts []string) map[
 	wait.Do(hosts, func(name string) {
 		var trouble string
 		if host, _ := r.Fleet.Host(name); len(peers) > 0 {
-			// An agent of the last release cannot try its paths.
-			if err := r.tryPathsBetween(ctx, host, peers[rand.IntN(len(peers))]); err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+			if err := r.tryPathsBetween(ctx, host, peers[rand.IntN(len(peers))]); err != nil {
 				trouble = err.Error()
 			}
 		}
@@ -44,10 +43,8 @@ func (r *Roller) tryPathsBetween(ctx context.Context, host, peer inventory.Host)
 	defer cancel()
 	try := func(from, to inventory.Host) (*agentv1.TryPathsResponse, error) {
 		answer, err := r.Fleet.AgentOf(from.Name).TryPaths(ctx, connect.NewRequest(&agentv1.TryPathsRequest{To: to.Name, Addr: to.Addr.String()}))
-		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+		if err != nil {
 			return nil, fmt.Errorf("has failed a trial of its paths to and from %s: %s", peer.Name, outcome.MessageOf(err))
-		} else if err != nil {
-			return nil, err
 		}
 		return answer.Msg, nil
 	}

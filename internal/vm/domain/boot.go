@@ -85,7 +85,7 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 		if err := c.Adoptions().KeepTransient(vm.Domain.UUID, transient); err != nil && c.Hook.IsSet() {
 			return err // but otherwise a full drive must not keep the definition from the ledger
 		}
-		if err = daemon.CheckHookHolds(c.Markers); err != nil && !errors.Is(err, libvirt.ErrNoAnswer) {
+		if err = daemon.CheckHook(c.Markers); err != nil && !errors.Is(err, libvirt.ErrNoAnswer) {
 			about.Obstacle, err = err.Error(), nil
 		}
 		return err
@@ -196,7 +196,7 @@ func (c Config) isHome(vm fleet.Spec, p libvirt.Portable, move fleet.Move) bool 
 func yetToCome(string) string { return "" }
 
 func (c Config) admitBoot(daemon *libvirt.Conn, reception *libvirt.Reception, vm fleet.Spec, p libvirt.Portable) (string, error) {
-	if err := cmp.Or(daemon.CheckName(libvirt.Handle(vm.Name, vm.Domain.UUID)), daemon.CheckHookHolds(c.Markers)); err != nil {
+	if err := cmp.Or(daemon.CheckName(libvirt.Handle(vm.Name, vm.Domain.UUID)), daemon.CheckHook(c.Markers)); err != nil {
 		return "", err
 	}
 	text, err := reception.AdmitPortable(daemon, p)

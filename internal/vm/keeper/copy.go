@@ -58,6 +58,7 @@ type Copy struct {
 	tap    *os.File
 	gone   chan struct{}
 	killed atomic.Bool // by this Copy
+	old    bool        // see HasOldKeeper
 	tooOld bool        // see CheckVersion
 
 	heldSince   atomic.Pointer[time.Time] // nil unless the last PreparePause found a hold

@@ -235,7 +235,7 @@ func receiveGreeting(conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err 
 }
 
 func newCopy(t tie, g greeting, shared []*os.File) *Copy {
-	c := &Copy{spec: g.Spec, tap: shared[2], gone: make(chan struct{}), tooOld: g.Agent == 0 && !g.HasLocker}
+	c := &Copy{spec: g.Spec, tap: shared[2], gone: make(chan struct{}), old: t.previous != nil, tooOld: g.Agent == 0 && !g.HasLocker}
 	c.open, c.letGo = context.WithCancel(context.Background())
 	c.memory.Store(&memory.Region{File: shared[0], Faults: shared[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory, HugePages: g.HugePages, KVM: g.Spec.Guest.Accelerator == fleet.KVM})
 	c.tieTo(t)

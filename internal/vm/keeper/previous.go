@@ -10,7 +10,7 @@ import (
 
 // A previousKeeper is a keeper that an earlier release started, and that has no state file.
 //
-// A keeper of the previous release gives its agent a will: a socket that holds its state and its
+// A keeper of 85a756e2 gives its agent a will: a socket that holds its state and its
 // descriptors. Only its own program can read that, so the agent keeps the program open, and starts
 // it again if the keeper dies. A keeper of 0.1.0 gives nothing.
 type previousKeeper struct{ will, program *os.File }
@@ -46,6 +46,9 @@ func (p *previousKeeper) close() {
 		ipc.CloseAll([]*os.File{p.will, p.program})
 	}
 }
+
+// HasOldKeeper reports whether the keeper has no state file. The guest can die with such a keeper.
+func (c *Copy) HasOldKeeper() bool { return c.old }
 
 // CheckVersion fails if the copy's keeper is too old for a move. Such a copy can still be
 // inspected, relabelled, resumed, shut down and destroyed.

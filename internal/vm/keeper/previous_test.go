@@ -33,6 +33,9 @@ func TestOnlyAKeeperWithNeitherStateNorWillIsTooOldForAMove(t *testing.T) {
 		must.Do(t, err)
 		c := newCopy(held, g, shared)
 		defer c.Close()
+		if !c.HasOldKeeper() {
+			t.Errorf("with %d files, the keeper is not known to be old", test.files)
+		}
 		if err := c.CheckVersion(); test.tooOld != (err != nil && strings.Contains(err.Error(), "ferry vm reboot db-0")) || held.outlivesKeeper() != test.lives {
 			t.Errorf("with %d files, the keeper's version gives %v, and its guest outlives it: %t", test.files, err, held.outlivesKeeper())
 		}

@@ -167,9 +167,6 @@ func (c *Conn) CheckHookIsCurrent(m Markers) error {
 	return err
 }
 
-// CheckHookHolds is CheckHook.
-func (c *Conn) CheckHookHolds(m Markers) error { return c.CheckHook(m) }
-
 var hookWorks, hookIsCurrent memo[struct{}]
 
 func (c *Conn) probeHook(m Markers, words string) error {

@@ -88,9 +88,9 @@ func TestADomainWhoseSourceHasDiedHoldsUpNoOtherOfItsGroup(t *testing.T) {
 }
 
 func TestADomainIsCopiedAheadAndThrottledOnlyIfFerryCarriesItsPages(t *testing.T) {
-	for _, test := range []struct{ relayed, toOldAgent, piped bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
+	for _, test := range []struct{ relayed, piped bool }{{true, false}, {false, true}} {
 		s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true, Keep: durationpb.New(time.Hour)})
-		s.vm.Hypervisor, s.task.ToOldAgent = fleet.Libvirt, test.toOldAgent
+		s.vm.Hypervisor = fleet.Libvirt
 		s.SetProfile(s.task, precopy.Profile{Memory: s.vm.Memory, NonZero: s.vm.Memory, Curve: []precopy.Point{{Within: time.Second}}, Relayed: test.relayed})
 		for range 3 {
 			s.turn(time.Second)
