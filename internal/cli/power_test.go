@@ -296,3 +296,13 @@ func TestAnImageThatIsTakenWhileItIsInspectedIsNotTakenForATwin(t *testing.T) {
 	})
 	r.expect(3, "vm create web --at r0h0 --disk /link", "is in use by the VM db")
 }
+
+func (a listAgent) TryPaths(context.Context, *connect.Request[agentv1.TryPathsRequest]) (*connect.Response[agentv1.TryPathsResponse], error) {
+	_, err := a.held()
+	return connect.NewResponse(&agentv1.TryPathsResponse{}), err
+}
+
+// ShowDisks finds every disk on shared storage.
+func (a listAgent) ShowDisks(context.Context, *connect.Request[agentv1.ShowDisksRequest]) (*connect.Response[agentv1.ShowDisksResponse], error) {
+	return connect.NewResponse(&agentv1.ShowDisksResponse{Visible: true}), nil
+}

@@ -199,6 +199,10 @@ func (a *agent) Admit(_ context.Context, req *connect.Request[agentv1.AdmitReque
 	return connect.NewResponse(&agentv1.AdmitResponse{Obstacles: obstacles}), nil
 }
 
+func (a *agent) TryPaths(context.Context, *connect.Request[agentv1.TryPathsRequest]) (*connect.Response[agentv1.TryPathsResponse], error) {
+	return connect.NewResponse(&agentv1.TryPathsResponse{}), nil
+}
+
 func (a *agent) Moves(ctx context.Context, stream *connect.BidiStream[agentv1.MovesRequest, agentv1.MovesResponse]) error {
 	return movestream.Serve(ctx, stream, a.clock, a)
 }

@@ -181,7 +181,7 @@ func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM, others func() []strin
 			pinned = !m.isShared(ctx, vm, vm.Host, here)
 		}
 	}
-	return pinned, err == nil && (here == nil || here.Visible || pinned) // an older agent has moved no disk
+	return pinned, err == nil && (here.GetVisible() || pinned)
 }
 
 // Sharers returns those of hosts that have the guest's disk on shared storage. Only they may boot
