@@ -82,6 +82,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
 | [The door](door.md) | A relay takes the place of libvirt's socket, and records each change before libvirt hears of it. |
 | [libvirt's hook is a stub](hook-stub.md) | It runs the agent's program for Ferry's domains only, and never fails at `reconnect`. |
+| [Where support for old programs ends](old-versions.md) | An unknown call is an error, and old hooks and keepers are named. |
 | [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
 | [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |
 | [One rule for every boot of a domain](one-rule-for-boots.md) | A domain boots from the images that its QEMU wrote last, whoever starts it, or else needs `--new-disk`. |

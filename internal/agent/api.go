@@ -172,6 +172,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	}
 	status.LacksRoutes = a.routes.Overdue()
 	status.Run, status.AfterStop = a.run.id, a.run.afterStop
+	status.RunningForNs = int64(time.Since(a.run.began))
 	status.RefusedRack = a.registration.refusedRack()
 	status.TakesPushes = a.takePushKey(req.Msg.PushKey)
 	status.LinkMtu = a.kernel.LinkMTU()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,13 +21,14 @@ import (
 // An agentRun lets the controller notice that the agent has restarted, and tell a crash from an upgrade.
 type agentRun struct {
 	id        uint64
+	began     time.Time
 	afterStop bool   // the last run was stopped on purpose
 	stopNote  string // the path of the file that records a deliberate stop
 }
 
 func beginRun(stopNote string) agentRun {
 	_, err := os.Stat(stopNote)
-	return agentRun{rand.Uint64() | 1, err == nil && durable.Remove(stopNote) == nil, stopNote}
+	return agentRun{rand.Uint64() | 1, time.Now(), err == nil && durable.Remove(stopNote) == nil, stopNote}
 }
 
 // end writes the stop note for the next run, if this run was told to stop.

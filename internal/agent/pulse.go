@@ -34,7 +34,7 @@ func (a *api) Pulse(ctx context.Context, req *connect.Request[agentv1.PulseReque
 // digestOf hashes a status, without the parts that change all the time. It modifies status.
 func digestOf(status *agentv1.StatusResponse) uint64 {
 	coarse := func(rate float64) float64 { return math.Round(math.Log2(max(rate, float64(notableTraffic)))) }
-	status.Packets, status.LedgerTimeNs = nil, 0
+	status.Packets, status.LedgerTimeNs, status.RunningForNs = nil, 0, 0
 	status.TenantIn, status.TenantOut = coarse(status.TenantIn), coarse(status.TenantOut)
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(status) // a poll would fail as well, and show it
 	sum := fnv.New64a()

@@ -303,6 +303,6 @@ func (a listAgent) TryPaths(context.Context, *connect.Request[agentv1.TryPathsRe
 }
 
 // ShowDisks finds every disk on shared storage.
-func (a listAgent) ShowDisks(context.Context, *connect.Request[agentv1.ShowDisksRequest]) (*connect.Response[agentv1.ShowDisksResponse], error) {
+func (listAgent) ShowDisks(context.Context, *connect.Request[agentv1.ShowDisksRequest]) (*connect.Response[agentv1.ShowDisksResponse], error) {
 	return connect.NewResponse(&agentv1.ShowDisksResponse{Visible: true}), nil
 }

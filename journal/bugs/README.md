@@ -375,7 +375,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 774: a stalled share with only a CD stops a guest](bug-774-a-stalled-cd.md) | Fixed. |
 | [Bug 775: libvirt is left believing in saved memory](bug-775-saved-memory-that-is-not-there.md) | Fixed. |
 | [Bug 776: a drain restarts a VM whose destination is only away](bug-776-a-restart-for-an-absent-host.md) | Fixed. |
-| [Bug 777: a host that died before the upgrade keeps drains from being safe](bug-777-a-host-that-died-before-the-upgrade.md) | Open. |
+| [Bug 777: a host that died before the upgrade keeps drains from being safe](bug-777-a-host-that-died-before-the-upgrade.md) | Closed with the old agents. |
 | [Bug 780: a move hook changes the hardware of a domain's next boot](bug-780-a-hook-changes-the-hardware.md) | Fixed. |
 | [Bug 781: a control plane in adopted domains does not come back](bug-781-a-domain-that-runs-the-store.md) | Fixed. |
 | [Bug 782: a restart of the store hides an earlier restore](bug-782-a-restart-hides-a-restore.md) | Fixed. |

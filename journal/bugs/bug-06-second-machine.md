@@ -15,7 +15,14 @@ returns. That overrules the controller's. A second machine cannot forge one, and
 
 An independent review looked for ways to replay, forge or withhold a list, and found none that changes an address.
 
-**Cost.** A new address takes an order. Two machines that have the same address as well as the same certificate cannot be told apart.
+**Cost.** A new address takes an order.
+
+**The same address too.** Such a clone looks like the host after a reboot. So each agent says how long it has run, and an agent that already ran when another boot last
+answered is on a second machine. The controller believes the first, or the one that has VMs, and counts the other's answers as silence (`inventory/twins.go`).
+We considered fencing both once an earlier boot id comes back. That waits for the true host's return, by when a second copy may run, and it punishes the true host.
+
+What is left: a clone that starts as the host falls silent still passes for a reboot, a new leader forgets the clone, and other calls than the poll can reach it.
+`TestACloneAtAHostsAddressDoesNotPassForItsReboot` has fake agents; no two real machines were tried.
 
 **Tests.** `TestASecondMachineWithAHostsCertificateCannotTakeItsPlace`, `TestASecondMachineCannotTakeAHostsPlaceInAWipedStore` and `TestWhatAHostMaySayOfItself`.
 For old and forged lists, `TestAHostKeepsItsNewAddressIfOnlyAnOldListOfHostsIsLeft` and `TestAForgedListOfHostsIsDiscarded`.

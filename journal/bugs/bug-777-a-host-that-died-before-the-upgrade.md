@@ -1,6 +1,6 @@
 # Bug 777: a host that died before the upgrade keeps drains from being safe
 
-**Open** for an upgrade, and fixed for a rotation. An independent review of the operator's tools found it, in two runs of two. [The fix of bug 275](bug-275-a-link-returns-without-its-agent.md) caused it.
+**Closed.** Every agent that this release upgrades from takes pushed routes, and a rotation is fixed. An independent review of the operator's tools found it, in two runs of two. [The fix of bug 275](bug-275-a-link-returns-without-its-agent.md) caused it.
 
 **How it showed.** A host died with the agent of 8d6a4501, and the rest of the fleet was upgraded. A rollout's canary stayed `draining` for the 50 s that it was watched. 8d6a4501 finishes that rollout in 18 s.
 
@@ -16,5 +16,5 @@ When it did so only for a key that it did not know, just the case of bug 903 fai
 **Why an upgrade has no fix.** The old forwarder takes routes only from its agent. If only its link returns, nothing that the upgraded fleet sends can change its table, and until then it looks just like a dead host.
 So Ferry must either ask an operator, or call a place safe that may not be. It asks: the check names the host and `ferry host down`.
 
-**Test.** `TestADeadHostKeepsNoDrainedPlaceUnsafe` has a marked case, and a control whose host died after its upgrade.
+**Test.** `TestADeadHostKeepsNoDrainedPlaceUnsafe` covers a host that takes pushed routes.
 `TestASilentHostThatIsNotKnownToTakeRoutesKeepsAPlaceUnsafe` guards the other side.

@@ -2778,6 +2778,8 @@ type StatusResponse struct {
 	HostList *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
 	// Differs for each run of the agent.
 	Run uint64 `protobuf:"varint,100,opt,name=run,proto3" json:"run,omitempty"`
+	// How long this run has lasted. Zero: not known.
+	RunningForNs int64 `protobuf:"varint,130,opt,name=running_for_ns,json=runningForNs,proto3" json:"running_for_ns,omitempty"`
 	// The run before this one was stopped on purpose.
 	AfterStop bool `protobuf:"varint,101,opt,name=after_stop,json=afterStop,proto3" json:"after_stop,omitempty"`
 	// The rack that the agent is set to, if the store refuses its settings.
@@ -2967,6 +2969,13 @@ func (x *StatusResponse) GetHostList() *Edition {
 func (x *StatusResponse) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetRunningForNs() int64 {
+	if x != nil {
+		return x.RunningForNs
 	}
 	return 0
 }
@@ -7155,7 +7164,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe7\x0e\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -7181,7 +7190,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x12R\n" +
 	"\x0funsettled_disks\x180 \x03(\v2\x1e.ferry.agent.v1.UnsettledDisksB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x0eunsettledDisks\x124\n" +
 	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12\x19\n" +
-	"\x03run\x18d \x01(\x04B\a\xbaH\x042\x02(\x00R\x03run\x12\x1d\n" +
+	"\x03run\x18d \x01(\x04B\a\xbaH\x042\x02(\x00R\x03run\x12.\n" +
+	"\x0erunning_for_ns\x18\x82\x01 \x01(\x03B\a\xbaH\x04\"\x02(\x00R\frunningForNs\x12\x1d\n" +
 	"\n" +
 	"after_stop\x18e \x01(\bR\tafterStop\x12*\n" +
 	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x12L\n" +

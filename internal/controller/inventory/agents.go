@@ -241,6 +241,14 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		return tooSlow && before.Silent()
 	}
 	h.tooSlow = tooSlow
+	if isReplaced := before.Addr != record.Addr || h.Down; isReplaced { // on an operator's word
+		h.twins = twins{}
+	}
+	if err == nil {
+		if err = h.twins.check(response.Msg, sent, ended); err != nil {
+			response = nil
+		}
+	}
 	inv.reportPoll(h, sent, ended, response)
 	defer func() { inv.feed.noteHost(name, !h.report.saysSameOfVMs(before)) }()
 	h.report.Asked = asked

@@ -100,6 +100,8 @@ type host struct {
 
 	stopped, externals int // how many of vms are, so that a poll need not look for them
 
+	twins twins
+
 	// heldVMs means that the ledger has given it a VM that takes memory.
 	heldVMs bool
 

@@ -39,6 +39,9 @@ type answer struct {
 	routes      []*agentv1.Route
 
 	withholdsRoutes bool
+
+	boot    string
+	started time.Time // its agent
 }
 
 // firstIncarnation is the store's incarnation until a test restores it.
@@ -150,7 +153,11 @@ func (a tableAgent) Status(context.Context, *connect.Request[agentv1.StatusReque
 	if !answers {
 		return nil, errNoAnswer
 	}
-	return connect.NewResponse(&agentv1.StatusResponse{Incarnation: says.incarnation, Copies: says.copies}), nil
+	status := &agentv1.StatusResponse{Incarnation: says.incarnation, Copies: says.copies}
+	if says.boot != "" {
+		status.Software, status.RunningForNs = &agentv1.Software{Boot: says.boot}, int64(time.Since(says.started))
+	}
+	return connect.NewResponse(status), nil
 }
 
 func (a tableAgent) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
