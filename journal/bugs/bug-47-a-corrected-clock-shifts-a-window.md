@@ -1,6 +1,6 @@
 # Bug 47: a corrected clock shifts a window
 
-**State:** open in two cases, which have marked tests. They are described in [the promises](../../docs/promises.md#what-the-promises-depend-on).
+**State:** open in two cases, which have marked tests. They are described in [the promises](../../docs/promises.md#premises).
 
 **How it showed.** In the simulation, a drain had 15 s. The leader changed, the clocks were put back by a minute, and a source was allowed to pause a VM
 at 60.8 s. The rule `window` hid this, because it added every step of a clock to every deadline.
