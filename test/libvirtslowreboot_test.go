@@ -44,9 +44,11 @@ func TestARebootFollowsItsGuestThroughManyMoves(t *testing.T) {
 	here.awaitReboot(image)
 }
 
-// The guest has no agent, so the test writes into libvirt's file what that would.
+// The guest has no agent, so the test writes into libvirt's file what that would. A reboot lapses
+// only on a host where a shutdown can go round the door.
 func TestACarriedRebootLapsesOnlyOnceAGuestAgentRuns(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
+	there.restartLibvirtWith("listen_tls = 0\nlisten_tcp = 1\nlisten_addr = \"127.0.0.1\"", "--listen")
 	here.adoptWithCarriedReboot(`<channel type='unix'><target type='virtio' name='org.qemu.guest_agent.0'/></channel>`)
 	l.ferry("move", "db", "--to", there.name)
 	noteHas := func(text string) bool {
