@@ -29,6 +29,12 @@ The check is in `proof`, beside the probes that every `--fenced` already passed.
   The options must therefore single a host out, and no two listed hosts may have the same.
 - **Agents print unknown options with their values,** and errors reach viewers through events. Ferry hides values whose names look like a password's.
 
+## What an independent review found
+
+- `host fence` took a host whose agent was restarting for dead, and ended its VMs. A kernel that answers now needs `--force` too.
+- It checked once that a drained host was safe. An `undrain --return` while the agent ran brought VMs back, to be ended. Calls that reopen hosts now wait for the fence. Declaring the host down first was tried, but `undrain` lifts that too.
+- Inside a rollout's command it was refused, because it showed no claim.
+
 ## Tests
 
 `TestARealFenceAgentIsBelievedOnlyForTheStatusOff` and the two labs in `test/fenceagent_test.go` run Debian's `fence_redfish` against an emulated BMC on loopback. No real BMC was tried.

@@ -5,7 +5,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/fencing/bmctest"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -77,7 +79,14 @@ func TestAFenceEndsNoWorkingHostsVMsAndNeedsNoBMC(t *testing.T) {
 	l := newLab(t, fencedFleet).up()
 	l.createStandIn("db", "acme", "--at", "r0h1")
 	l.expect(3, "host fence r0h1", "has no fence agent")
+	var reopening sync.WaitGroup
+	defer reopening.Wait()
 	bmc := l.useFenceAgent(func(host string) {
+		if host == "r1h1" { // an operator reopens it while the fence agent runs
+			reopening.Go(func() { l.try("undrain", host) })
+			time.Sleep(time.Second)
+			l.try("move", "db", "--to", host, "--deadline", "5s")
+		}
 		if host != "r0h0" { // whose options name another machine
 			l.switchOff(host)
 		}
@@ -90,7 +99,12 @@ func TestAFenceEndsNoWorkingHostsVMsAndNeedsNoBMC(t *testing.T) {
 	l.expect(1, "host fence r0h0 --force", "another machine's switch")
 	l.eventuallyRuns("drain", "r1h1")
 	l.expect(0, "host fence r1h1", "r1h1 is powered off")
+	if host := l.vm("db").Host; host != "r0h1" {
+		t.Fatal("the VM has gone to a host that was losing its power:", host)
+	}
 
+	l.kill("r0h1")
+	l.expect(3, "host fence r0h1", "the kernel of r0h1 answers", "--force")
 	l.switchOff("r0h1")
 	bmc.Set("r0h1", bmctest.Dead)
 	l.expect(3, "host evacuate r0h1 --fenced", "ferry host fence r0h1 --manual")

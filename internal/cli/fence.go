@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -18,19 +19,19 @@ func hostFenceCommand() *cobra.Command {
 host is silent, it declares the host down and fenced. "ferry host evacuate" then boots the
 host's VMs elsewhere. When the host is back, run "ferry host up".
 
-Fence refuses a host whose agent answers, unless that host is safe to power off.`,
+Fence refuses a host whose agent or kernel answers, unless it is safe to power off.`,
 		Args: cobra.ExactArgs(1),
 	}
 	request := &ferryv1.FenceHostsRequest{}
 	// --force cuts the power of a host that works. It is off because that ends the host's VMs. Turn it on for a host
 	// that is compromised, or too sick to drain. See journal/fencing.md.
-	cmd.Flags().BoolVar(&request.Force, "force", false, "cut the power although the host's agent answers, which ends its VMs")
+	cmd.Flags().BoolVar(&request.Force, "force", false, "cut the power although the host answers, which ends its VMs")
 	// --manual fences a host whose switch cannot be reached. It is off because a false claim runs a VM twice. Turn it
 	// on only once you have seen that the host has no power. See journal/fencing.md.
 	cmd.Flags().BoolVar(&request.Manual, "manual", false, "you have cut the power yourself; your word stands if the fence agent cannot read the status")
 	cmd.MarkFlagsMutuallyExclusive("force", "manual")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
-		request.Place = args[0]
+		request.Place, request.Claim = args[0], os.Getenv(claimVariable)
 		fenced, err := c.FenceHosts(ctx, request)
 		if err != nil {
 			return err

@@ -34,7 +34,7 @@ func (t *term) FenceHosts(ctx context.Context, req *ferryv1.FenceHostsRequest) (
 	if req.Manual {
 		err = t.checkManualFence(ctx, hosts)
 	} else {
-		err = t.cutPower(ctx, names, req.Force)
+		err = t.cutPower(ctx, names, req)
 	}
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (t *term) checkManualFence(ctx context.Context, hosts []inventory.Host) err
 }
 
 // cutPower switches hosts off, and fails unless both their switches and their silence confirm that.
-func (t *term) cutPower(ctx context.Context, hosts []string, force bool) error {
+func (t *term) cutPower(ctx context.Context, hosts []string, req *ferryv1.FenceHostsRequest) error {
 	agent := t.proof.FenceAgent
 	if agent == nil {
 		return outcome.Refusef("%s has no fence agent\n  try: start the controllers with --fence; or cut the power yourself, and add --manual", t.controller.self.Name)
@@ -61,10 +61,13 @@ func (t *term) cutPower(ctx context.Context, hosts []string, force bool) error {
 		if err := agent.CheckKnows(host); err != nil {
 			return outcome.Refusef("%v", err)
 		}
-		if force {
-			continue
+	}
+	if !req.Force {
+		if err := t.reopenings.Acquire(ctx, allReopenings); err != nil {
+			return err
 		}
-		if err := t.checkMayLosePower(ctx, host); err != nil {
+		defer t.reopenings.Release(allReopenings)
+		if err := t.checkMayLosePower(ctx, hosts, req.Claim); err != nil {
 			return err
 		}
 	}
@@ -89,15 +92,63 @@ func (t *term) cutPower(ctx context.Context, hosts []string, force bool) error {
 	return nil
 }
 
-// checkMayLosePower keeps a slip of the finger from ending the VMs of a host that works.
-func (t *term) checkMayLosePower(ctx context.Context, host string) error {
-	if h, _ := t.Fleet.Host(host); !h.Report.Answered() {
-		return nil
+// allReopenings is the weight of term.reopenings, of which each call that may reopen a host takes one.
+const allReopenings = 1 << 30
+
+// awaitFences keeps a call that may reopen a host apart from any fence. A fence agent takes
+// seconds, in which VMs could otherwise come back to a host that was found safe to power off.
+func (t *term) awaitFences(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if mayReopen(request.Any()) {
+			if err := t.reopenings.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer t.reopenings.Release(1)
+		}
+		return next(ctx, request)
 	}
-	check, err := t.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: host})
-	if err != nil || check.Safe {
+}
+
+func mayReopen(request any) bool {
+	switch request := request.(type) {
+	case *ferryv1.UndrainRequest:
+		return true
+	case *ferryv1.MarkHostsRequest:
+		return !request.GetCordoned() && !request.GetDown()
+	case *ferryv1.SubmitJobRequest:
+		return request.GetOrder().GetReturnTo() != ""
+	}
+	return false
+}
+
+// checkMayLosePower keeps a slip of the finger from ending VMs that run. Each host must be wholly
+// silent, or safe to power off.
+func (t *term) checkMayLosePower(ctx context.Context, hosts []string, claim string) error {
+	var answering []string
+	var silent []inventory.Host
+	for _, name := range hosts {
+		if h, _ := t.Fleet.Host(name); h.Report.Answered() {
+			answering = append(answering, name)
+		} else {
+			silent = append(silent, h)
+		}
+	}
+	switch alive, witness, err := t.proof.FindLiveKernel(ctx, silent); {
+	case witness != "":
+		return outcome.Refusef("the kernel of %s answers, so its VMs may be running\n"+
+			"  try: start its agent, which takes them over; or add --force, which ends them", alive.Name)
+	case err != nil:
 		return err
 	}
-	return outcome.Refusef("the agent of %s answers, and the host is not safe to power off\n"+
-		"  try: ferry drain %[1]s, which moves its VMs while they run; or add --force, which ends them", host)
+	for _, host := range answering {
+		check, err := t.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: host, Claim: claim})
+		if err != nil {
+			return err
+		}
+		if !check.Safe {
+			return outcome.Refusef("the agent of %s answers, and the host is not safe to power off\n"+
+				"  try: ferry drain %[1]s, which moves its VMs while they run; or add --force, which ends them", host)
+		}
+	}
+	return nil
 }

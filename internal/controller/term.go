@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/boundary"
@@ -50,6 +51,7 @@ type term struct {
 	controller *Controller
 	proof      *proof.Prover
 	gate       *once.Gate
+	reopenings *semaphore.Weighted // see awaitFences
 	handler    http.Handler
 	consoles   sync.Map // has each consoleSession that this term has recorded
 }
@@ -96,6 +98,7 @@ func (c *Controller) lead(ctx context.Context) {
 
 func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 	t = &term{Term: shared, controller: c, gate: once.New(), proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel, FenceAgent: c.FenceAgent}}
+	t.reopenings = semaphore.NewWeighted(allReopenings)
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)
@@ -174,7 +177,7 @@ var quickGzip = connect.WithCompression("gzip", func() connect.Decompressor { re
 
 func newHandler(t *term) http.Handler {
 	var interceptors []connect.Interceptor
-	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, hideCommands, t.actOnce, t.recordEvent, t.ConfirmRoutes, t.begin} {
+	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, hideCommands, t.actOnce, t.awaitFences, t.recordEvent, t.ConfirmRoutes, t.begin} {
 		interceptors = append(interceptors, intercept)
 	}
 	return boundViewers(func(maxBytes int) http.Handler {

@@ -2202,7 +2202,9 @@ type FenceHostsRequest struct {
 	// Cut the power even of a host whose agent answers.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// The operator has cut the power. That stands in for a status which the fence agent cannot read.
-	Manual        bool `protobuf:"varint,3,opt,name=manual,proto3" json:"manual,omitempty"`
+	Manual bool `protobuf:"varint,3,opt,name=manual,proto3" json:"manual,omitempty"`
+	// As in CheckPowerOffRequest.
+	Claim         string `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2258,13 @@ func (x *FenceHostsRequest) GetManual() bool {
 		return x.Manual
 	}
 	return false
+}
+
+func (x *FenceHostsRequest) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
 }
 
 type FenceHostsResponse struct {
@@ -3807,11 +3816,12 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
 	"\x12LabelHostsResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"W\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"m\n" +
 	"\x11FenceHostsRequest\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
-	"\x06manual\x18\x03 \x01(\bR\x06manual\":\n" +
+	"\x06manual\x18\x03 \x01(\bR\x06manual\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\tR\x05claim\":\n" +
 	"\x12FenceHostsResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"A\n" +
 	"\x13EvacuateHostRequest\x12\x12\n" +

@@ -50,11 +50,13 @@ func TestABrokenAgentNeverPassesForOff(t *testing.T) {
 		"a hang":                        "sleep 600",
 	} {
 		agent := must.Get(New(write(t, "#!/bin/sh\n"+script+"\n"), ""))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		if agent.CheckOff(ctx, "a") == nil || agent.PowerOff(ctx, "a") == nil {
-			t.Errorf("%s passes for off", name)
+		for _, call := range []func(context.Context, string) error{agent.CheckOff, agent.PowerOff} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if call(ctx, "a") == nil {
+				t.Errorf("%s passes for off", name)
+			}
+			cancel()
 		}
-		cancel()
 	}
 }
 
