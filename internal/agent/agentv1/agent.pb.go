@@ -7164,7 +7164,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe7\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf1\x0e\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -7190,8 +7190,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x12R\n" +
 	"\x0funsettled_disks\x180 \x03(\v2\x1e.ferry.agent.v1.UnsettledDisksB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x0eunsettledDisks\x124\n" +
 	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12\x19\n" +
-	"\x03run\x18d \x01(\x04B\a\xbaH\x042\x02(\x00R\x03run\x12.\n" +
-	"\x0erunning_for_ns\x18\x82\x01 \x01(\x03B\a\xbaH\x04\"\x02(\x00R\frunningForNs\x12\x1d\n" +
+	"\x03run\x18d \x01(\x04B\a\xbaH\x042\x02(\x00R\x03run\x128\n" +
+	"\x0erunning_for_ns\x18\x82\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\xb0\xf6\x8c\xf4\x9e\xeb?(\x00R\frunningForNs\x12\x1d\n" +
 	"\n" +
 	"after_stop\x18e \x01(\bR\tafterStop\x12*\n" +
 	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x12L\n" +
