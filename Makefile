@@ -94,6 +94,7 @@ test-long:
 	go test -race -p 1 -run '$(TIMED_TESTS)' $(call packages,test/timed.txt)
 	@echo "go test (the lab tests in test/long.txt)"
 	@$(LABS) -run '$(LONG_LABS)' ./test
+	$(LABS) -run TestNoBootInADomainsHistoryLosesAWrite ./test -history-boots 1000
 	@echo "go test (the audit, and the other packages under test)"
 	@go test -count=1 -timeout 3h -p 1 -parallel $(PACKAGES_AT_ONCE) $(filter-out %/test %/hosts %/simulation,$(shell go list ./test/...))
 

@@ -98,7 +98,9 @@ func TestNoEvacuationTrustsALogThatHasMissedAnEntry(t *testing.T) {
 	here.kill(here.pids(l.bin, "ferry-")...)
 	here.sh("size=$(stat -c %%s %s); virsh blockcopy db vda %s/rescued.raw --transient-job --wait --pivot; truncate -cs $size %[1]s", log, l.shared)
 	here.powerOff()
-	if l.try("host", "evacuate", "r0h0", "--fenced"); there.succeeds("virsh domblklist db | grep old/db.raw") {
+	l.expect(1, "host evacuate r0h0 --fenced")
+	l.expect(3, "vm start db --fenced --lose-state", "may lack the image with its last writes")
+	if there.succeeds("virsh domblklist db | grep old/db.raw") {
 		t.Error("the domain has booted from its older image")
 	}
 }

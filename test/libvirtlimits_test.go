@@ -47,6 +47,9 @@ func TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep(t *testing.T) {
 	if soon(func() bool { return strings.Contains(here.console("db")+there.console("db"), "W") }) {
 		bug.Error("the move has woken the guest")
 	} else if state := here.state("db"); !strings.HasPrefix(state, "pmsuspended") {
+		if !strings.HasPrefix(state, "running") {
+			t.Fatal("the sleeping guest is", state)
+		}
 		there.awaitRefusal("is asleep", "virsh dompmwakeup db")
 		here.sh("virsh dompmwakeup db")
 		here.awaitTicks("db")

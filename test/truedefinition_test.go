@@ -125,9 +125,9 @@ func TestNoEvacuationDropsAnEditThatNoProcessOfFerrysHasSeen(t *testing.T) {
 	here.kill(here.pids(l.bin, "ferry-")...)
 	here.sh("virsh desc db --config --title edited")
 	here.powerOff()
-	evacuated := l.try("host", "evacuate", "r0h0", "--fenced")
-	if evacuated.code == 0 && !strings.Contains(there.sh("virsh desc db --title"), "edited") {
-		t.Error("the domain has booted without its edit")
+	l.expect(1, "host evacuate r0h0 --fenced", "would lose its last edit")
+	if state := there.state("db"); state != "" {
+		t.Error("the other host has the domain without its edit, as", state)
 	}
 }
 
