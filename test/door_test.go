@@ -228,3 +228,14 @@ func TestAClientThatComesBeforeTheAgentPassesTheDoor(t *testing.T) {
 		here.sh("virsh autostart %s --disable", name)
 	}
 }
+
+// Bug 1382. A host's shutdown saves its domains so, after its agent has stopped.
+func TestNoEvacuationDropsMemoryThatWasSavedWhileTheAgentWasDown(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Log.Mark != "" })
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh managedsave db")
+	here.powerOff()
+	l.eventuallySays("host evacuate r0h0 --fenced", "--lose-state")
+}

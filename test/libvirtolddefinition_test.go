@@ -27,8 +27,8 @@ func TestARebootThatIsRepeatedBootsNoOldDefinition(t *testing.T) {
 		t.Fatalf("the first reboot has not stopped at the old definition: %v", first)
 	}
 
-	if again := l.try("vm", "reboot", "db"); here.runsWithoutTheSnapshot() {
-		t.Errorf("the second reboot has booted the base: %v", again)
+	if again := l.try("vm", "reboot", "db"); here.runsWithoutTheSnapshot() || again.code == 0 || !strings.Contains(again.String(), "db.top") {
+		t.Errorf("the second reboot was not refused for the snapshot: %v", again)
 	}
 }
 
@@ -43,8 +43,9 @@ func TestNoEvacuationBootsTheOldDefinitionOfADomainThatCrashed(t *testing.T) {
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart != libvirt.Autostart{} })
 	here.powerOff()
 
-	if evacuated := l.try("host", "evacuate", here.name, "--fenced"); there.runsWithoutTheSnapshot() {
-		t.Errorf("the evacuation has booted the base: %v", evacuated)
+	l.expect(1, "host evacuate r0h0 --fenced", "db.top")
+	if there.runsWithoutTheSnapshot() {
+		t.Error("the evacuation has booted the base")
 	}
 }
 
@@ -174,6 +175,7 @@ func TestVirshGivesADomainAnImageThatCannotBeAnOlderOne(t *testing.T) {
 	swap(here, "first", false)
 	swap(here, "second", true)
 	move(here, there)
+	swap(there, "first", false) // bug 1380
 	swap(there, "third", true)
 	there.sh("virsh blockcopy db vda %s/copy --transient-job --pivot", l.shared)
 	move(there, here)

@@ -62,6 +62,9 @@ func (l *lab) carryByHand(from, to string) {
 	l.eventually("libvirt starts the domain on "+to, func() bool {
 		_, _ = l.virshOn(to, "define", definition) // or else it does not start
 		_, err := l.virshOn(to, "start", "db-0")
+		if err != nil {
+			l.t.Log(err)
+		}
 		return err == nil
 	})
 	l.eventuallyRuns("vm", "adopt", "db-0", "--at", to)

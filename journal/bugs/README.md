@@ -540,3 +540,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1241: the forecast ignores the number of disks](bug-1241-many-disks.md) | Fixed. |
 | [Bug 1216: a schedule refuses an emergency, and history and events mislead](bug-1216-schedules-history-and-events.md) | Fixed. |
 | [Bug 1330: a standby with a lagging backup ends the recovery](bug-1330-a-lagging-backup-ends-the-recovery.md) | Fixed. |
+| [Bugs 1380 to 1382: three gaps in the rule for boots and in the door](bug-1380-gaps-in-the-rule-for-boots.md) | Fixed. |
+| [Bugs 1383 to 1387: ports, filters and old records](bug-1383-ports-and-filters.md) | Fixed. |

@@ -47,6 +47,7 @@ type definitionState struct {
 	files          []libvirt.File
 	needsLog       bool
 	described      uint64 // the version that log belongs to
+	describedUUID  string // known even before the Marker is
 	version, saved uint64
 	savedUnder     string // an incarnation of the store
 	savedAt        time.Time
@@ -99,8 +100,8 @@ func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
 	if d.described != version {
 		return
 	}
-	if !d.needsLog && d.UUID != "" {
-		_ = h.config.Domains.Daemon.Door().NoteStays(d.UUID, true) // or else its changes wait for the ledger
+	if !d.needsLog && d.describedUUID != "" {
+		_ = h.config.Domains.Daemon.Door().NoteStays(d.describedUUID, true) // or else its changes wait for the ledger
 	}
 	if err := h.config.Domains.Adoptions().NoteSaved(d.log); err != nil {
 		h.config.Log.Warn("cannot give up the domain's earlier image log", "vm", name, "error", err)
@@ -117,6 +118,7 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 		log, before := p.Log, h.definitions.get(vm.Name).log
 		needsLog := len(p.LocalFiles) == 0 || p.Transient
 		h.definitions.edit(vm.Name, func(d *definitionState) {
+			d.describedUUID = vm.Domain.UUID
 			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
 			d.files, d.isStale = p.Media(), p.StaleImage != ""
 		})
@@ -293,6 +295,11 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 		if err == nil && elsewhere && undefine && !h.RunsUnmanaged(m.Name) {
 			err = domains.Undefine(h.ctx, specOf(m), move)
 		} else if err == nil && elsewhere {
+			if !h.RunsUnmanaged(m.Name) { // its last writes are now another host's to know
+				if _, err := domains.Recorder().Forget(m.UUID); err != nil {
+					return err
+				}
+			}
 			if _, _, err = domains.Describe(h.ctx, specOf(m)); !errors.Is(err, domain.ErrNoDefinition) {
 				return err
 			}

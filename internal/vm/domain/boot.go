@@ -208,7 +208,7 @@ var installing sync.Mutex
 
 // BootOnNewDisk is Boot with whatever images the definition names. If libvirt refuses, the earlier ones stay on record.
 func (c Config) BootOnNewDisk(ctx context.Context, vm fleet.Spec, packed []byte, move fleet.Move) error {
-	restore, err := c.Recorder().Forget(vm.Domain.UUID, false)
+	restore, err := c.Recorder().Forget(vm.Domain.UUID)
 	if err != nil {
 		return err
 	}
@@ -270,7 +270,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 		context.AfterFunc(ctx, release)
 		text = pinned.Persistent
 		if err = c.install(daemon, vm, text, p); err == nil && move.From != move.To {
-			_, err = c.Recorder().Forget(vm.Domain.UUID, false) // that host's record has judged the definition, and any here is older
+			_, err = c.Recorder().Forget(vm.Domain.UUID) // that host's record has judged the definition, and any here is older
 		}
 		return err
 	}

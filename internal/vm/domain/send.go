@@ -210,7 +210,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err != nil {
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
-	offer.Origin.Unswitched = n.Config.Recorder().IsUnswitched(markerOf(n.Spec))
+	offer.Origin.EveryImage = n.Config.Recorder().EveryImage(markerOf(n.Spec))
 	// The operator may have ordered a reboot until the job began.
 	if err := k.checkNotRebooting(n); err != nil {
 		return nil, err

@@ -255,7 +255,7 @@ func (c Config) define(ctx context.Context, a Arrival) error {
 		if err := cmp.Or(err, daemon.RefreshPools(text), c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
 			return err
 		}
-		if _, err := c.Recorder().Forget(a.VM.Domain.UUID, false); err != nil { // of an earlier stay
+		if _, err := c.Recorder().Forget(a.VM.Domain.UUID); err != nil { // of an earlier stay
 			return err
 		}
 		if err := c.restoreFirmware(daemon, a, text); err != nil {

@@ -44,7 +44,7 @@ func (r Recorder) check(domain Marker, definition string, takesForeign bool) err
 	b := boot{lastImages: last, takesForeign: takesForeign}
 	for _, drive := range next.xml.Devices.Disks {
 		if layers := r.layersAtBoot(last.User, drive); len(layers) > 0 && drive.Target != nil {
-			b.disks = append(b.disks, bootDisk{drive.Target.Dev, layers})
+			b.disks = append(b.disks, bootDisk{drive.Target.Dev, layers, keepsWrites(drive)})
 		}
 	}
 	return b.check()
@@ -74,6 +74,8 @@ type boot struct {
 type bootDisk struct {
 	target string
 	layers []layer
+
+	keepsWrites bool
 }
 
 func (b boot) check() error {
@@ -93,14 +95,24 @@ func (b boot) check() error {
 	// A disk that has been detached loses nothing, unless another takes its place.
 	for _, was := range unmatched {
 		for _, d := range spare {
-			isOlder := slices.ContainsFunc(was.Images, func(image lastImage) bool { return b.names(d.layers[0], image) })
-			if isOlder || d.target == was.Target && !(b.takesForeign && b.isForeign(d)) {
+			if b.mayBeOlderState(d, was) {
 				return fmt.Errorf("its next boot would open %s, but the guest last wrote %s to %s; name that image in its definition",
 					d.layers[0].Name, was.Target, was.Images[0].Name)
 			}
 		}
 	}
 	return nil
+}
+
+// mayBeOlderState reports whether a disk that continues none could be an older state of one that is gone.
+func (b boot) mayBeOlderState(d bootDisk, gone lastDisk) bool {
+	switch {
+	case slices.ContainsFunc(gone.Images, func(image lastImage) bool { return b.names(d.layers[0], image) }):
+		return true
+	case d.target == gone.Target:
+		return !b.takesForeign || !b.isForeign(d)
+	}
+	return d.keepsWrites && !b.isForeign(d) // an old definition may have had the disk on another bus
 }
 
 // isForeign reports whether the record knows every image that the domain has had, and a disk has none of them.

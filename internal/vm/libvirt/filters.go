@@ -135,18 +135,19 @@ func (d Daemon) snooped(uuid string, mac fleet.MAC) (leases []Lease, err error) 
 
 // learnedFromPacket finds the one address in a TAP's rules that its filters do not spell out.
 func learnedFromPacket(device, filters string) ([]Lease, error) {
-	rules, err := exec.Command("timeout", fmt.Sprint(CallTimeout.Seconds()), "ebtables", "--concurrent", "-t", "nat", "-L").Output()
+	// `ebtables -L` rewrites each chain's policy, and so can fail, or make libvirt's own commands fail.
+	rules, err := exec.Command("timeout", fmt.Sprint(CallTimeout.Seconds()), "ebtables-save").Output()
 	if err != nil {
-		return nil, fmt.Errorf("ebtables: %w", err)
+		return nil, fmt.Errorf("ebtables-save: %w", err)
 	}
-	ownChain := regexp.MustCompile(`^(libvirt-)?[IO]-` + regexp.QuoteMeta(device) + `[-,]`)
+	ownChain := regexp.MustCompile(`^-A (libvirt-)?[IO]-` + regexp.QuoteMeta(device) + `[- ]`)
 	spelledOut := ipv4Address.FindAllString(filters, -1)
 	var found []Lease
-	for chain := range strings.SplitSeq(string(rules), "Bridge chain: ") {
-		if !ownChain.MatchString(chain) {
+	for rule := range strings.Lines(string(rules)) {
+		if !ownChain.MatchString(rule) {
 			continue
 		}
-		for word := range strings.FieldsSeq(chain) {
+		for word := range strings.FieldsSeq(rule) {
 			ip, _ := netip.ParseAddr(word) // most words are none
 			if ip.Is4() && ip.IsGlobalUnicast() && !slices.Contains(spelledOut, word) && !slices.Contains(found, Lease{IP: ip}) {
 				found = append(found, Lease{IP: ip})

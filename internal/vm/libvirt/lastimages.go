@@ -39,7 +39,7 @@ type lastImages struct {
 	// Unswitched means that no run is known to have left an image behind, as a block copy or a commit does.
 	Unswitched bool `json:"unswitched,omitzero"`
 
-	// Former names the top images of earlier runs on this host. It is kept only while Unswitched holds.
+	// Former names the top images of earlier runs. It is kept only while Unswitched holds.
 	Former []string `json:"former,omitzero"`
 }
 
@@ -190,10 +190,14 @@ func (r Recorder) hasAllItsImages(n *run) bool {
 	return used >= n.Opened.Count
 }
 
-// IsUnswitched is for a domain that is about to move. See lastImages.
-func (r Recorder) IsUnswitched(domain Marker) bool {
+// EveryImage names the top images of all a domain's runs, for its next host. It returns nil if the
+// domain may have had others.
+func (r Recorder) EveryImage(domain Marker) []string {
 	last, _ := r.note(domain, nil) // without a record, that is not known
-	return last != nil && last.Unswitched
+	if last == nil {
+		return nil
+	}
+	return last.withTops()
 }
 
 // readRun returns nil unless the daemon has launched a QEMU for the domain, and has yet to clean up after it.
@@ -334,8 +338,8 @@ func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
 }
 
 // Forget empties a domain's record, because the domain has run elsewhere since, or is to have a new
-// disk. restore puts the record back, in place of any later one.
-func (r Recorder) Forget(id string, unswitched bool) (restore func() error, err error) {
+// disk. everyImage is from the last host's EveryImage. restore puts the record back, in place of any later one.
+func (r Recorder) Forget(id string, everyImage ...string) (restore func() error, err error) {
 	if _, adopted := r.Adoptions.Find(id); !adopted {
 		return func() error { return nil }, nil
 	}
@@ -350,7 +354,7 @@ func (r Recorder) Forget(id string, unswitched bool) (restore func() error, err 
 			}
 		}
 	}
-	empty, _ := json.Marshal(lastImages{Ended: time.Now(), Unswitched: unswitched}) // of plain fields, so it cannot fail
+	empty, _ := json.Marshal(lastImages{Ended: time.Now(), Unswitched: len(everyImage) > 0, Former: everyImage}) // of plain fields, so it cannot fail
 	dropped, err := replace(empty)
 	return func() error { _, err := replace(dropped); return err }, err
 }

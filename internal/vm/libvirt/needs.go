@@ -52,8 +52,8 @@ type Origin struct {
 	Listeners     Listeners    `json:"listeners,omitzero"`
 	AutostartOnce bool         `json:"autostart_once,omitzero"`
 
-	// Unswitched is Recorder.IsUnswitched, in the offer of a live move.
-	Unswitched bool `json:"unswitched,omitzero"`
+	// EveryImage is Recorder.EveryImage, in the offer of a live move.
+	EveryImage []string `json:"every_image,omitzero"`
 
 	// Images are the files of the next boot that the domain does not have open, and that are not copied.
 	// Aliases leads from each other name by which that boot opens a file to the file's path.

@@ -151,12 +151,17 @@ func (p Port) plug(device string) error {
 	switch err := errors.Join(linkErr, bridgeErr); {
 	case err != nil:
 		return err
-	case p.OVS:
-		return ovs.Plug(p.Bridge, device)
-	case link.Attrs().MasterIndex != 0:
+	case !p.OVS && link.Attrs().MasterIndex != 0:
 		return nil // a hook of libvirt's has plugged it
-	case bridge.Type() != "bridge":
+	case !p.OVS && bridge.Type() != "bridge":
 		return errors.New("that is no bridge")
+	}
+	// A bridge takes on the smallest MTU of its ports.
+	if err := netlink.LinkSetMTU(link, max(link.Attrs().MTU, bridge.Attrs().MTU)); err != nil {
+		return err
+	}
+	if p.OVS {
+		return ovs.Plug(p.Bridge, device)
 	}
 	return netlink.LinkSetMaster(link, bridge)
 }

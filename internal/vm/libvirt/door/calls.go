@@ -23,6 +23,7 @@ type effect int
 const (
 	switchesImages effect = iota // so does any call that the door does not know
 	edits                        // changes what the next boot will use, but gives the running guest no other image
+	savesMemory                  // which the next boot will use
 	suspends
 	shutsDown
 	destroys
@@ -41,12 +42,13 @@ var effects = byProcedure(map[effect][]uint32{
 		411, 417, 421, // checkpoints and backups
 		62, 213, 216, 218, 302, 305, 307, // a migration, which may undefine the domain
 	},
-	suspends:  {34},
-	shutsDown: {33, 258},
-	destroys:  {12, 234},
-	starts:    {9, 196, 310, 10, 309},
+	savesMemory: {182},
+	suspends:    {34},
+	shutsDown:   {33, 258},
+	destroys:    {12, 234},
+	starts:      {9, 196, 310, 10, 309},
 	harmless: {
-		27, 28, 245, 261, 267, 55, 232, 440, 182, 184, // reboot, resume, reset, sleep, wake, save
+		27, 28, 245, 261, 267, 55, 232, 440, 184, // reboot, resume, reset, sleep, wake, save
 		53, 334, 103, 104, 211, 201, 296, 249, 343, 448, // dumps, peeks, consoles and screens
 		210, 226, 295, 294, 335, 336, 338, 357, 372, 420, 425, // orders to the guest
 		164, 442, 166, 207, 300, 364, 239, 251, 386, 427, 439, 443, // jobs, their speeds, and a disk's size

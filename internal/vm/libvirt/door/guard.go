@@ -81,7 +81,8 @@ func (g guardedCall) change(forward func() *frame) *frame {
 	switches := g.effect == switchesImages
 	_, errIntent := g.askAgent(request{Verb: intend, Domain: g.domain, SwitchesImages: switches}, intentTimeout)
 	if errIntent != nil && !g.files.Stays(g.domain.UUID) {
-		if err := g.adoptions.VoidLog(g.domain.UUID, switches, time.After(storageTimeout)); err != nil {
+		if err := g.adoptions.VoidLog(g.domain.UUID, switches, time.After(storageTimeout)); err != nil && g.effect != savesMemory {
+			// A save goes on, since a host that is shutting down would otherwise end the guest.
 			return g.refuse("Ferry cannot record a change to %s, so another host could boot it without the change: %v, and %v. "+
 				"Repeat the command once this host's agent reaches the store", g.domain.Name, errIntent, err)
 		}

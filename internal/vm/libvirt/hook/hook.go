@@ -50,7 +50,7 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 		if d.Markers.IsAdmitting(d.UUID) {
 			return nil // its keeper has emptied the record
 		}
-		_, err := d.recorder().Forget(d.UUID, false)
+		_, err := d.recorder().Forget(d.UUID)
 		return err
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)

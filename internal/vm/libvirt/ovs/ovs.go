@@ -147,11 +147,11 @@ func Plug(bridge, device string) error {
 		return err
 	}
 	if old, found := all.Find(device); found {
-		if !old.Plain || old.Bridge != bridge {
+		if !old.Plain {
 			return nil
 		}
-		// A port that has outlived an earlier device may never take up the new one.
-		if _, err := vsctl("--", "del-port", bridge, device); err != nil {
+		// A port that has outlived an earlier device may be in another bridge, or never take up the new one.
+		if _, err := vsctl("--", "del-port", old.Bridge, device); err != nil {
 			return err
 		}
 	}
