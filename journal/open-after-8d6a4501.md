@@ -1,6 +1,6 @@
 # Bugs that are open after the fixes to 8d6a4501
 
-None of these has a marked test. [The known issues](../docs/known-issues.md) have the same rows with their triggers and remedies, and the bugs that do have such a test.
+This is the state at a5fe861a. Many rows have since been fixed, or have become [premises](../docs/promises.md#premises); [the known issues](../docs/known-issues.md) list those that remain.
 A label with a K is from an independent review of Ferry's stated limits. "The rest" of a bug is what its fix has left. Unless a linked entry says otherwise, the causes are from reading the code.
 
 ## Lost data, a lost VM or a second copy
