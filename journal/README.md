@@ -175,6 +175,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 
 | Entry | Finding |
 | --- | --- |
+| [The door, the rule for boots and the fence](reviews-of-the-door-and-the-fence.md) | Ten of their finds were fixed, and nine are open. |
 | [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
 | [The promises of 8d6a4501](promises-at-8d6a4501.md) | What independent reviews check Ferry against, kept unchanged. |
 | [What we kept of the work that the gate refused](refused-work.md) | Its fixes and its manual, and none of its changes for speed. |

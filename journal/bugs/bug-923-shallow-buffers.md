@@ -27,7 +27,7 @@ The machine's load was 140 to 170, so the times are rough. The designs ran alter
 | Both | 0 | 11.0 |
 
 The windows alone do not end the loss, probably because all channels' least windows together exceed such a buffer. Pacing nearly does, for about a twentieth more time.
-It is not merged. A cut or a faulty cable would set it off too, no admission counts on the lower rate, and it has not been run against the fault tests.
+It is not merged, and is kept as [a patch](../shallow-buffers-pacing.patch). A cut or a faulty cable would set it off too, no admission counts on the lower rate, and it has not been run against the fault tests.
 
 **Left to try.** End the pacing if it does not end the losses, and have admission count on its rate.
 
