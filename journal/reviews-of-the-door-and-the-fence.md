@@ -15,6 +15,11 @@ Four independent reviews, by models that had not written the code, tried domains
 | The door refuses edits after a reboot, or of a diskless domain. | 3 of 3 | The note `.stays` is in `/run`, and `VoidLog` needs a log. |
 | An Open vSwitch bridge with no tunnel yet is refused. | 2 of 2 | `lacksUplinkOf`. |
 
+The scripts of earlier bugs showed two more things.
+
+- A rollout whose terminal got SIGTERM just as its rack became `running` did not go on within a minute, in 3 runs of 8. With a5fe861a it went on in 6 of 6. It is not traced.
+- One of bug 509's scripts puts a domain back on an image that it had left before a move. Bug 1380's fix refuses that, so the script cannot set its case up.
+
 ## What held
 
 All of this was before the last fixes.
