@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-long test-debian13 test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test timed-units core-labs test-ci compile raced-units plain-units test-long test-debian13 test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -54,6 +54,7 @@ generated-is-current:
 	done
 	@(cd internal/network/forwarder && sha256sum --check --quiet forward.sha256) && \
 		(cd internal/network/guesttap && sha256sum --check --quiet splice.sha256) && \
+		(cd internal/vm/notes/probe && sha256sum --check --quiet requests.sha256) && \
 		(cd internal/lab/topology && sha256sum --check --quiet steer.sha256) || \
 		{ echo "the eBPF object does not match its source; run: make generate-ebpf"; exit 1; }
 
@@ -63,14 +64,19 @@ unit:
 
 # simulation plays a few seconds of docs/simulation.md.
 simulation:
-	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted|TestADeadlineIncludesTheWait|TestARackIsNotSafe|TestNoVerdictBecomesBetter|TestADrainThatHasEmptied|TestAnyLeaderFinishes'
+	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted|TestADeadlineIncludesTheWait|TestARackIsNotSafe|TestNoVerdictBecomesBetter|TestADrainThatHasEmptied|TestAnyLeaderFinishes|TestARolloutKeepsItsWindows|TestAnExtendedJob'
 
 # test runs every unit test, and covers every promise on real labs. It needs root, and
 # installs the Debian packages that the tests need.
 test:
 	.ci/install
 	go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) -skip '$(TIMED_TESTS)' $(UNITS)
+	$(MAKE) timed-units core-labs
+
+timed-units:
 	go test -count=1 -p 1 -run '$(TIMED_TESTS)' $(call packages,test/timed.txt)
+
+core-labs:
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
@@ -78,14 +84,31 @@ test:
 test-all: test-ci test-long test-debian13 test-simulation test-hosts
 
 # test-ci is the gate, which .ci/run runs. It compiles first, since compilers stall a virtual machine.
-test-ci: lint generated-is-current simulation
-	go test -run '^$$' $(UNITS) >/dev/null
-	go test -race -run '^$$' $(UNITS) >/dev/null
-	$(MAKE) test
-	@echo "go test -race (the packages that are not in test/long.txt)"
-	@go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) -skip '$(TIMED_TESTS)' $(call units-but,test/long.txt)
+test-ci:
+	.ci/install
+	$(call side-by-side,lint compile generated-is-current simulation)
+	$(call side-by-side,raced-units plain-units)
+	$(MAKE) timed-units core-labs
 	@echo "go test (the lab tests that are in neither test/core.txt nor test/long.txt)"
 	@$(LABS) -skip '$(CORE_LABS)|$(LONG_LABS)' ./test
+
+# side-by-side makes one target at a time for every eight cores, and fails if any fails.
+side-by-side = printf '%s\n' $(1) | xargs -n 1 -P $$((($$(nproc) + 7) / 8)) $(MAKE) --no-print-directory
+
+# The gate runs each unit test under the race detector. It runs a package without the detector only
+# if test/long.txt lists it, or if the detector leaves some of its tests out.
+PLAIN_UNITS = $(sort $(call packages,test/long.txt) $(patsubst %/,%,$(dir $(shell grep -rlE '^//go:build .*!race' $(UNITS:/...=)))))
+
+compile:
+	@go test -race -run '^$$' $(call units-but,test/long.txt) >/dev/null
+	go test -run '^$$' $(PLAIN_UNITS) ./test >/dev/null
+
+raced-units:
+	@echo "go test -race (the packages that are not in test/long.txt)"
+	@go test -count=1 -race -timeout 30m -p $(PACKAGES_AT_ONCE) -skip '$(TIMED_TESTS)' $(call units-but,test/long.txt)
+
+plain-units:
+	go test -count=1 -timeout 30m -p 1 -skip '$(TIMED_TESTS)' $(PLAIN_UNITS)
 
 # ./test shares out every core, so the audit's labs run after it.
 test-long:
@@ -125,7 +148,7 @@ audit:
 # test-upgrade is one of test-hosts. It upgrades a fleet from the package of an earlier commit.
 FROM = HEAD^
 test-upgrade: rig
-	@$(LABS) ./test/hosts -v -run TestAFleetIsUpgradedUnderADrain -from '$(FROM)'
+	@$(LABS) ./test/hosts -v -run TestAFleetIsUpgradedUnder -from '$(FROM)'
 
 # record-release notes what later versions must stay compatible with. Run it only for a release.
 record-release:
@@ -177,7 +200,7 @@ generate-proto:
 
 # generate-ebpf needs clang and libbpf's headers.
 generate-ebpf:
-	go generate ./internal/network/forwarder ./internal/network/guesttap ./internal/lab/topology
+	go generate ./internal/network/forwarder ./internal/network/guesttap ./internal/vm/notes/probe ./internal/lab/topology
 
 # docs rewrites the references from the code. The metrics' needs a lab, and so root.
 docs:

@@ -24,7 +24,3 @@ breaking:
   # Nobody else compiles against the protocols between Ferry's own nodes.
   ignore_only:
     FIELD_NO_DELETE: [internal]
-    # 0.2.0 declares Send, Grant and Cancel, and calls them only on an agent that lacks Moves.
-    # Delete these two lines when the next release is recorded.
-    RPC_NO_DELETE: [internal/agent/agentv1/agent.proto]
-    MESSAGE_NO_DELETE: [internal/agent/agentv1/agent.proto]

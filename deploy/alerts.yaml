@@ -123,7 +123,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "as things stand, the schedule of {{ $labels.place }} ({{ $labels.name }}) will not be carried out"
+          summary: "as things stand, the job of {{ $labels.place }} ({{ $labels.name }}) will not be carried out in time"
           runbook: docs/runbook.md#a-schedule-is-at-risk
 
       - alert: FerryRolloutHasStopped

@@ -13,12 +13,15 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and QEMU carries only the devices. |
 | [The relay](relay.md) | Ferry carries a domain's pages, and QEMU's stream is only their dirty log. |
+| [No lost packet on the operator's own network](redirect.md) | The old TAP's frames follow a domain over a connection of its move, and the kernel keeps no state for that. |
 | [Local disks](local-disks.md) | A durable label on each host says which copy of a disk is true, and the lab's drives lose unsynced writes. |
 | [The schedule](schedule.md) | Moves share links according to the bandwidth that each needs to converge. |
 | [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
 | [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
 | [Where the controller's lines are](controller-size.md) | It grew by 14,000 lines, none of them dead or repeated. |
 | [Rollouts](rollout.md) | One record above maintenances sends VMs to racks that are done, and grants each rack's command to one claim. |
+| [Stripes](stripes.md) | A few hosts of one rack are a place, named by those hosts, and take a rack's turn in a rollout. |
+| [A rollout's windows](rollout-windows.md) | Each window has a cutoff, which is every drain's deadline, and leaves time for the slowest reboot so far. |
 | [The forwarder](forwarder.md) | Forwarding state lives in the kernel, and a paused VM's frames wait in its TAP device. |
 | [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
 | [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
@@ -38,7 +41,10 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |
 | [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
-| [Starved VMs](starved-vms.md) | Catching up and checking give way to the VMs on the host; first and hot passes do not. |
+| [Starved VMs](starved-vms.md) | Catching up and checking give way to the VMs on the host. |
+| [What a copy costs a running VM](tracking-faults.md) | Huge pages stay whole, faults count against `max_slowdown`, and an agent weighs as one VM throughout a move. |
+| [When an agent gives way](giving-way.md) | It keeps its weight in a pause. Giving way only to busy VMs gained nothing in the lab. |
+| [Large guests and generous policies](large-guests.md) | A pause scans on every core, and a generous `max_silence` does not lengthen it. |
 | [Busy VMs](busy-vms.md) | A move measures its VM's port and keeps off busy guests' cores, and the lab's shapers do too. |
 | [The slowest moves](slowest-moves.md) | Four causes of long pauses were removed, but the longest silences lie outside the pause. |
 | [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
@@ -51,11 +57,15 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Huge pages](huge-pages.md) | Memory is registered for tracking only where it is being watched, and guests get huge pages if a self-test passes. |
 | [Loading each byte once](load-each-byte-once.md) | A copy gets huge pages where its source has no holes, and the source reads through a mapping. |
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
+| [A network for moves](move-network.md) | Memory and disks cross a second link if both hosts have one, and the handover stays on the first. |
 | [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
 | [Checking memory in a pause](mapped-hash.md) | A pause hashes the whole memory in place with AVX-512, or else the most recently written pages. |
 | [The cipher of a move's pages](cipher.md) | Pages travel in records of standard AES-GCM under keys from TLS, sealed by one loop of AVX-512. |
+| [Which page holds which block](notes.md) | A uprobe notes every guest's disk requests all the time, and a slow scan makes up for what it has not seen. |
 | [Compression and deltas](encoding.md) | Whole frames get zstd, S2 or nothing, by whether the link or the CPU is short, and every source's cores take part. |
 | [A ladder of vector codecs](codecs.md) | Hosts with AVX-512 choose among four codecs of Ferry's own, by the bytes that each saves for a CPU second. |
+| [Filling from the disks](filling-from-disks.md) | The source orders reads of cached blocks, the hashes judge them, and the wire takes the same list from its far end. |
+| [Booking the shared storage](booking-the-storage.md) | Reads get what pages leave of the destinations' links, within a budget that is stated or follows the storage's latency. |
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
@@ -80,12 +90,19 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
 | [What a host has plugged and learned](plugged-and-learned.md) | A plain port and a filter's addresses follow the guest, and a manager's port needs a move hook. |
 | [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
+| [What domains may use](what-domains-may-use.md) | One list in the ledger, which a host reads for each check. A dry run supposes the missing entries, and prints one command. |
+| [Following a manager](adopt-all.md) | Hosts report started and deleted domains, and the controller gives the orders that an operator would. |
 | [The door](door.md) | A relay takes the place of libvirt's socket, and records each change before libvirt hears of it. |
 | [libvirt's hook is a stub](hook-stub.md) | It runs the agent's program for Ferry's domains only, and never fails at `reconnect`. |
 | [Where support for old programs ends](old-versions.md) | An unknown call is an error, and old hooks and keepers are named. |
-| [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
+| [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass is what is left. |
+| [A domain's pause](domain-pause.md) | The devices are streamed, and the keeper runs the guest in the midst of libvirt's `Finish`. QEMU's own save and load are what is left. |
 | [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |
 | [One rule for every boot of a domain](one-rule-for-boots.md) | A domain boots from the images that its QEMU wrote last, whoever starts it, or else needs `--new-disk`. |
+| [Snapshots and checkpoints](snapshots-and-checkpoints.md) | libvirt's records travel with every definition, and a source hides its snapshots from libvirt for one call. |
+| [Paused domains](paused-domains.md) | A paused guest moves like any other, and an invalid export makes its disks active without running it. |
+| [What virsh moves, and Ferry refuses](what-virsh-moves.md) | Ferry's own proof stands in for libvirt's list of shares. Each refusal that is left has its reason. |
+| [Plugged memory](plugged-memory.md) | A controller records a running domain's new size, with a new permit. |
 | [Evacuating a dead host](evacuation.md) | The ledger keeps domains' definitions, and a host that has rebooted starts none until the leader confirms it. |
 
 ## Planning a drain
@@ -99,7 +116,9 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [The control plane's delay](control-delay.md) | Wide links are given out beyond their rate by as much as grants are slow, and reflectors probe only as far as a job needs. |
 | [Work follows changes](work-follows-changes.md) | A turn reviews only what has changed, one rack at a time, and plans are made outside the lock. Fixes bug 179. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
+| [Measured rates, and jobs that will be late](measured-rates.md) | A slow job measures a link for later estimates. A late job says so early, and can be extended. |
 | [Sick hosts](sick-hosts.md) | Hosts that fail or are slow go on probation, and measured rates set the order of moves. Fixes bugs 165 and 172. |
+| [Dead flows](dead-flows.md) | A connection whose path has died is replaced beneath TLS, with what the kernel still holds. |
 | [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |
 | [Labels](labels.md) | One document has the hosts' labels, and boots choose a host by the planner's rules. |
 | [Stuck VMs](stuck-vms.md) | A restart is planned as a move of one page, and carried out as a goal that holds its room. |
@@ -116,9 +135,12 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [A good verdict needs a report](positive-reports.md) | `safe`, `aborted`, "undamaged" and "never ran" each need a positive report, and the simulation drops each in turn. |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
-| [One stored goal](goals.md) | Every boot, stop and reassignment is a goal, which any leader can finish. |
+| [One stored goal](goals.md) | Every boot, stop and restart is a goal, which any leader can finish. |
+| [One cold path](one-cold-path.md) | One table of claims, one owner of records and one preflight serve every boot, restart and reassignment. The inventory has a part for each job. |
 | [The operator's API](operator-api.md) | Every call can safely be repeated. |
 | [Lists and an idle leader](lists.md) | Lists come in pages, and nothing periodic sorts the hosts or walks the VMs. |
+| [Fencing with no operator](unattended-fencing.md) | A dead host that holds up an order is fenced, and one that has power only on the word of two witnesses. |
+| [Tenants](tenants.md) | A hold is one list that every move passes, and the history is a reader of the event log that writes compressed volumes. |
 | [Events](events.md) | One interceptor records every command, and a draft in the ledger lets the next leader finish the record. |
 
 ## The network
@@ -139,6 +161,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | Entry | Decision |
 | --- | --- |
 | [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |
+| [Timing release 0.3](timing-of-0.3.md) | Further runs beside 0.2.0, and where each missed target is explained. |
 | [Timing release 0.2](timing-of-0.2.md) | The runs that failed on noisy machines, and the comparison with the baseline. |
 | [Routes on separate machines](routes-on-separate-machines.md) | Several racks drain among 4,000 real agents, over a real network. |
 | [The whole fleet](whole-fleet.md) | Hosts hear of each other from the reflectors, and the store queues what they all do at once. |
@@ -175,7 +198,9 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 
 | Entry | Finding |
 | --- | --- |
+| [The check before 0.3](the-check-before-0.3.md) | A record of clients under faults shows four bugs of plain use, of which three are fixed. |
 | [The door, the rule for boots and the fence](reviews-of-the-door-and-the-fence.md) | Ten of their finds were fixed, and nine are open. |
+| [Reviews of ordinary fleets](reviews-of-ordinary-fleets.md) | Ten bugs in snapshots, paused domains and the redirect, and what has not been tried. |
 | [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
 | [The promises of 8d6a4501](promises-at-8d6a4501.md) | What independent reviews check Ferry against, kept unchanged. |
 | [What we kept of the work that the gate refused](refused-work.md) | Its fixes and its manual, and none of its changes for speed. |
@@ -208,8 +233,11 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [What a whole drain costs](whole-drains.md) | Packets, wake-ups and fresh memory cost more than hashing and the cipher. Blocks with a few zeros keep their huge pages. |
 | [The slowest pauses and routes of a drain](tails.md) | They waited for the kernel's table of files and for the reflectors' collector, and not in the links' queues. |
 | [Quiet runs after the engine](quiet-runs-of-the-engine.md) | Drains are a little quicker, routes seem slower, and tuned QEMU still pauses a tiny guest for less time. |
+| [The results before 0.3](results-before-0.3.md) | The page of results at commit 5a17bbec. |
 | [The results before 0.1](earlier-results.md) | Every run of commits 355ffb9 and 4f10028. |
 | [Earlier runs](earlier-runs.md) | The history behind the results, bad runs included. |
+| [Where the time goes](where-the-time-goes.md) | A whole rack on uneven machines, by phase, beside its limit. |
+| [Reviews of the fill and the night](reviews-of-the-fill-and-the-night.md) | Twelve finds, of which four are open. |
 | [Separate machines](separate-machines.md) | A full rack on 106 machines, and real power cuts. |
 | [A whole maintenance](rack-maintenance.md) | A prepared rack among 4,000 agents leaves in a third of its wire bound, and reflectors must not flood the way back. |
 

@@ -61,6 +61,26 @@ The table gives the time from the end of a cut until the missed routes arrived, 
 | TCP alone (anything up to 1,000, by luck) | 283 | 246 | 97 | 566 | 159 | 186 |
 | with knocks | 53 | 51 | 51 | 122 | 305 | 7 |
 
+## A host that flaps
+
+Bug 1252 was one modelled rollout on a noisy machine, in which routes took 0.6 to 0.9 s to reach a host that was cut off for 3 s now and then.
+That run could not be repeated: with 14 of 48 modelled hosts flapping through a rollout, the 967 cuts that held a route up had it 48 ms after their end at the
+median, and 335 ms at worst. Cuts of 1 to 7 s, blinks of a few milliseconds and a dead rack beside them were all within 100 ms too.
+But those times are what TCP alone gives, so we looked for the states in which no knock works, and forced them:
+
+| Eight of 120 endpoints are cut off, six times each | Before, ms | After, ms |
+| --- | --- | --- |
+| The reflectors believe that their link has a queue. A stall of 200 ms is enough for that, and they then sent no knock for a second. | 16, and 693 to 959 | 0 to 14 |
+| The cut comes again before the new session has caught up. Such a session ignored knocks. | 437 to 748 | 0 to 65 |
+
+The times are from the return of the command that ends the cut. The first state is the likely cause, since it needs only noise.
+
+- A queue holds up many peers at once. So a reflector that is behind still knocks if at most an eighth of its peers seem cut off.
+- An endpoint that has a table obeys knocks from the start of a session, and keeps the handshake's limit of 500 ms on its own unacknowledged bytes.
+  One that is filling an empty table does neither, as before.
+
+Left open: a cut that begins inside both sessions' handshakes, while the endpoint waits for the reflector, is still mended by TCP, within a second.
+
 ## After a power cut
 
 The judge also gave restarted reflectors 3 s to get their sessions back. That hid a bug, and was not even enough for it. A

@@ -177,3 +177,25 @@ free pages back to its host, so each first touch is a fault there. That is the l
 
 The unit tests ran with all their processes frozen for 0.1 to 0.8 s, every one to four seconds. `TestAContinuousBackupOutlastsAWipeAndRestoresTheLatestRecords` counted the old backups as soon as the new one could be read,
 but they are removed only after that. It now waits for the same count.
+
+## A lab beside the forwarder's unit tests
+
+`TestMovesOfABridgedDomainLoseNoRequest` lost 197 of 33,662 requests, between two moves and with no queue near full. The unit tests of `network/forwarder` were running on the same four cores.
+They overflow a core's backlog of packets, which all network namespaces share: `/proc/net/softnet_stat` counted 68,000 drops in one run of them, and none in three runs of the lab, which lost nothing.
+So no lab may run beside them. The gate runs only other unit tests then.
+
+## Two stores at one address
+
+`TestAScheduleThatARestoreOfTheStoreHasPausedLeavesAnEvent` could not restart its store, while another store of the same process logged that Raft's port was taken at the same address. We first blamed a
+child that had inherited a listener between its fork and its exec. That cannot explain the second store, so two tests seem to have drawn one address, unlikely as that is. Both are now ruled out:
+no address is drawn twice, and a test dials a port to see that it has closed, where it used to listen there.
+
+All unit packages but the forwarder's then ran at a load of over 100, frozen for up to 0.5 s every few seconds. One test failed. Under the race detector, `TestThinImagesMoveWhateverTheirVirtualSize`
+spends 50 s on marking holes, and a copy may stand still for 120 s. It takes 2 s without the detector, which is how the gate now runs it.
+
+## Three drains that starved together, again
+
+The gate passed at a0c38860. At 50035d6e, with the same planner and nothing else on the machine, `drift`, `hot-and-cold` and `bad-destinations` ended `partial` within the same two minutes.
+One took 15 s to boot its VMs, probers stood still for up to 98 ms, and VMs that stayed were silent for about 40 ms. No VM ran twice or was lost, and no request was lost.
+All twelve rows of `TestDrains` then passed by themselves, once, while the vCPUs lost 27% of their time to their host. So starvation is the likely cause, but it was not measured in the failed run.
+**Nothing was changed.** These rows still tend to run together, and the next thing to try is to run one at a time.

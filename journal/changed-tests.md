@@ -17,3 +17,16 @@ The tests of bugs 15 and 144 are newer than 8d6a4501.
 550 runs of the simulation passed with the new rollouts, and with neither of the two allowances. So their cases are rare, and we judged both by reading.
 
 A second review, by reading, found these still looser than at 03e355b1. Bug 144's table checks a lapse of 1,000 hours and not the exact one, and no longer checks that a guest agent is seen in the XML. The simulation's excuse for a recovered VM never expires.
+
+## After two refused runs of the gate
+
+An independent review read these, and found no assertion weaker. The last row means that most unit tests of the gate no longer run at their ordinary speed.
+
+| Change | Why |
+| --- | --- |
+| `awaitDefinition` also waits until the saved definition includes the ledger's last intent. | A definition that is read during `virsh undefine` shows the change, but rightly does not count until it is saved again, a second or two later. Tests cut the host off in between, and then expected a boot. The logs of `TestNoEvacuationDropsAnEditOfATransientDomain` fit that, and so does the wrong refusal in `TestATransientDomainBootsWithItsLatestVariablesAndImage`. No assertion has changed. |
+| `TestADomainThatDiesAsItsLocalDiskArrivesKeepsItsUEFIVariables` freezes the new QEMU as the disk arrives. | Stricter: it now always shows [bug 1742](bugs/bug-1740-three-failures-of-the-gate.md). |
+| The guests of `TestThePackagedHookPlugsAManagersPort` and `TestARackOfOrdinaryDomainsDrainsAndReturnsAndLosesNothing` have `napi_tx` off. | With it, [a guest discards its own replies](redirect.md) after a long pause. Neither test had failed so. |
+| A lab's libvirt hosts boot side by side. | It saves time before a test begins. |
+| A lab with over eight VMs reserves up to three more cores. | [It uses them](test-sets.md#a-gate-of-49-minutes). |
+| The gate runs most unit tests only under the race detector. | It ran them twice. |

@@ -6,7 +6,7 @@
 
 ## The latest runs
 
-Their figures are in [the results](../docs/results.md#against-8d6a4501). `rack-slice` timed 31e32474, and the other two eb440d4e. Later fixes have not been timed.
+Their figures are in [the results](results-before-0.3.md#against-8d6a4501). `rack-slice` timed 31e32474, and the other two eb440d4e. Later fixes have not been timed.
 
 Both versions missed `rack-slice`'s limit of 100 ms on routes, and `prepared-slice`'s on the wire ratio. One run of this version missed `prepared-slice`'s limit of 20 ms on the p99 of silence, with 24 ms.
 

@@ -52,7 +52,7 @@ So a domain with only block or network disks still needs a shared directory, or 
 
 ## What is left
 
-- `virsh restore` names only a file, and a start goes on while the store is down. Either can make a second copy on another host.
+- A start goes on while its host's agent or the store is down, and [can then make a second copy](bugs/bug-1400-starts-and-boots.md).
 - If the door, its loop and the agent are all killed, libvirt's socket refuses clients until the agent or libvirtd starts again.
 - `ferry-door.service` has not run under systemd. A lab test runs its command in the same order.
 - The door's added delay has not been measured.

@@ -21,7 +21,7 @@ Each guess tried to tell an old XML from a deliberate swap, and each left a narr
 | Where the chain comes from | QEMU's monitor; the hook's input; **the status file** | The hook cannot call libvirt, and at `stopped` its input lacks detected bases and block jobs. A refused start also calls the hook at `stopped`, with the refused XML, but leaves no QEMU in the status. The input wins if the two differ, as with a full `/run`. |
 | A run whose end nobody saw | Always refuse; always believe the record; **believe it unless the definition has been written since** | The first refuses after every power cut. The second loses a snapshot that an old XML has hidden. libvirt rewrites the definition at each switch. |
 | Another file at the top image's path | Always refuse; **refuse unless it was written after the run had ended** | Compaction is ordinary work ([bug 1005](bugs/bug-1005-a-transient-domains-replaced-image.md)), and nothing can tell it from a restore in place. A file from before the end is refused. The first version compared with the guest's last write, and so passed any file that was made while the guest was idle. |
-| `virsh start` with an unrelated image | Always refuse; **accept if no older state of the disk can exist** | The first was built first, and refused an operator who gave a domain another disk with `virsh` alone, which has no flag to pass. libvirt numbers the images of a run, so its status shows whether any has been left behind. A live move carries that bit, and any other arrival clears it. Ferry's own boots stay strict. |
+| `virsh start` with an unrelated image | Always refuse; **accept if no older state of the disk can exist** | The first was built first, and refused an operator who gave a domain another disk with `virsh` alone, which has no flag to pass. libvirt numbers the images of a run, so its status shows whether the record has seen them all. Every move and boot carries [that history](bugs/bug-1400-starts-and-boots.md). Ferry's own boots stay strict. |
 | Emptiness | `qemu-img map`; **reading the qcow2 tables** | It takes 30 lines, and root runs no other program on a tenant's image. |
 | A shared base whose time stamp differs ([bug 1219](bugs/bug-1219-a-touched-base.md)) | QEMU's lock; a whole digest; **the inode, the size and a 4 MiB sample** | NFS hides read locks. A whole digest has every host read every base after each touch. |
 
@@ -34,8 +34,8 @@ A stopped domain's disk that is swapped for another needs `--new-disk` once. So 
 ## What is left
 
 - A file that is overwritten in place, or renamed between the hook's check and QEMU's open, passes.
-- `virsh start` takes an image for unrelated if the domain left it in a run before its adoption, or by a swap on another host.
-- A transient domain has no definition to betray a switch. If its host loses power within 100 ms of one, or while neither agent nor keeper runs, `virsh create` accepts the image from before. Ferry's own boots are refused.
+- `virsh start` takes an image for unrelated if the domain left it in a run before its adoption.
+- A switch that goes round the door is unseen if the domain is transient, and its host loses power within 100 ms or while neither agent nor keeper runs.
 
 ## The histories
 
@@ -57,4 +57,15 @@ The first version had 291 boots, on libvirt 9.0 and four cores of an overloaded 
 | Needless: an evacuation in an active commit, whose base had changed | 3, since fixed |
 | Needless: the definition named the target of a commit that had not pivoted | 1 |
 
-Three existing checks then showed ordinary work that the histories lack: a disk swapped with `virsh` alone, an image moved to other storage with `mv`, and an agent that sees another `/etc` than libvirt.
+Two later runs were cut short on an overloaded machine. Neither lost a write.
+
+| Code and test | Boots | Needless refusals |
+| --- | --- | --- |
+| Before bugs 1400 to 1407 were fixed, with dice that a seed fixes | about 260 | 6 |
+| After, with the two repairs below | about 190 | 3, each after a change that the ledger had yet to get |
+
+Two of the six named a committed overlay, which showed its base's later writes only because no two steps wrote the same cluster. Every step now also writes one common place, so such a boot counts as a loss.
+One came after the test had taken a definition for saved that lacked the last intent. It now waits for that too.
+Once, at a load of over 200, `virsh dumpxml` got no answer for 60 s, soon after a commit had ended (seed 17). That is not traced.
+
+After the first version, three existing checks showed ordinary work that the histories lack: a disk swapped with `virsh` alone, an image moved to other storage with `mv`, and an agent that sees another `/etc` than libvirt.

@@ -43,7 +43,6 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [The rests of K22 and 564](bugs/bug-564-a-shutdown-on-a-full-disk.md) | A guest that shut down is listed as `lost`. | The keeper's note is missing. |
 | [K28, and the rests of 136 and 149](bugs/bug-149-a-vm-on-a-removed-host.md) | A running VM is `unknown`, a VM comes back on a removed host, or `ferry authority check` overlooks a host. | Not tried. For 136, nothing is left to learn of the host from. |
 | [K68](third-parties.md) | FRR goes back to a moved VM's old route. | FRR remembers no sequences. Not tried. |
-| The rest of 971 | A wipe has no `store.restore` event. | Not tried. |
 
 ## Outages, and work that does not finish
 
@@ -91,6 +90,7 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 
 These came while the gate shared its cores with other labs.
 
+- `TestANewGuestPassesOverAHostWhoseQEMUCannotRunIt` found no second host once, on an overloaded machine, and passed alone. The leader kept no reason for that, and now logs one.
 - In `TestMovesOfADomainLoseNoRequest`, the domain once fell 8 s behind its requests and lost 11,410, [probably at its full queue](bugs/bug-920-frames-from-before-the-move.md).
 - In `TestAGuestReadsItsBackingFileAndDiscards`, the image once did not shrink in three minutes. 60 more runs did not repeat that. The test now says so if its guest has died.
 - The store's `TestNoWriteIsLostWhenEveryDiskFills` once did not settle, and in `TestAViewerJoinsReadsAndIsRefusedChanges` no host once stored a revocation in time.

@@ -78,3 +78,5 @@ a new incarnation.
   deletion, or has given out an absent host's address after a wipe. In the second case both VMs are honest and running. Refusing
   either record would hide a running VM from drains, so the audit reports the pair instead.
 - **A route at 2^32-1 from an older version cannot be outbid.** Tables never forget, so that VM needs a new MAC. The audit says so.
+
+Builds before 0.1.0 with protocol 1 had no permits, and a move gives a permit to whatever the record says. If a host was broken into under such a build, delete the VMs that it invented before you drain it.

@@ -1,7 +1,7 @@
 # Reviews of the door, the rule for boots and the fence
 
 Four independent reviews, by models that had not written the code, tried domains' boots, domains' moves and the controller's orders, and read the changed tests.
-[Bugs 1380 to 1382](bugs/bug-1380-gaps-in-the-rule-for-boots.md), [1383 to 1387](bugs/bug-1383-ports-and-filters.md) and [three of the fence](fencing.md) were fixed. These are open at d2d5aaee.
+[Bugs 1380 to 1382](bugs/bug-1380-gaps-in-the-rule-for-boots.md), [1383 to 1387](bugs/bug-1383-ports-and-filters.md) and [three of the fence](fencing.md) were fixed. These were open at d2d5aaee. [Bugs 1400 to 1407](bugs/bug-1400-starts-and-boots.md) are those of the door and of boots.
 
 | What happens | Shown | Cause, and the likely fix |
 | --- | --- | --- |

@@ -87,3 +87,25 @@ New features had brought the gate back to 27 to 33 minutes. A timeline of the la
 **That is 22.6 minutes, and misses the mark of 20.** Each column is one run, and the first includes two minutes of a stall. One of the ten labs was long because of [a bug](bugs/bug-397-a-refusing-host-is-preferred.md).
 
 On two cores `make test` took 36 minutes. Its one failure was a planted bug that no longer compiled, which is fixed.
+
+## A gate of 49 minutes
+
+The gate had 624 labs. It took 18 minutes up to the end of the core labs, 7 under the race detector, and 25 for the other labs. **The gains below are estimates:** no whole run had been made when this was written.
+
+| Change | Expected gain |
+| --- | --- |
+| Most packages ran with and without the race detector. Now only seven run without it, one at a time and beside the others. | 5 to 7 minutes |
+| The linters, the compilers and the simulation run side by side. | 2 to 3 minutes |
+| The libvirt hosts of a lab boot side by side. Each took 2.5 to 3 s, most of it libvirt's look at QEMU, and about 300 labs have two. | 1 minute |
+
+Ten labs run at a time, so each second that every lab takes is a minute of the gate. These were looked at and left:
+
+| Lead | What was found |
+| --- | --- |
+| Idle daemons | In 15 s of an idle lab, the store's leader took 16% of a core, each other member 8%, each controller 5% and each agent 1%. The profiles show Raft's messages and the reads for the controllers' lease, and no waste in one place. Slower rounds would delay a failover. |
+| The order of labs | 594 of the 624 reserve under four cores, and none twelve, so large ones do not hold the others up. |
+| Fewer cores for each lab | Two libvirt labs used about 1.4 cores each, of the three that they reserve. Twelve at a time would save four minutes, but starved labs are how the gate fails by chance. |
+| One run for the core labs and the others | `-skip` cannot leave a table out and keep five of its rows. |
+
+`TestVMsThatCannotConvergeHoldUpNoOthers` failed once when it shared four cores with another lab: its agents did not answer for seconds. Alone it kept those cores 95% busy, and it reserved 3.3.
+A lab with over eight VMs now reserves up to three more.

@@ -57,7 +57,7 @@ The last row is mostly chance. A small C program got a GiB of huge pages for 110
 
 ## Drains on a quiet machine
 
-[The results](../docs/results.md#drains) have the final runs. These did not alternate with the runs from before the changes.
+[The results](results-before-0.3.md#drains) have the final runs. These did not alternate with the runs from before the changes.
 
 | | Before | After |
 | --- | --- | --- |
@@ -76,6 +76,16 @@ The prepared estimate had counted only bytes. It now gives each move 50 ms, and 
 | Allocating huge pages three times as far ahead | 31 and 48 Gb/s on four and eight channels, against 32 and 52. |
 
 **Our wrong guess** was that wake-ups were most of the gap. They were an eighth of the time. Packets are a third, and an overbooked channel still wakes for each part of its window.
+
+Newer runs have replaced two scenarios in the results, so here are theirs. The second run of `rack-slice` lost CPU time to the machine's host, and two of 85a756e2's were cut off after 100 s.
+
+| Scenario | | After the changes | 85a756e2, in turn with it | Target |
+| --- | --- | --- | --- | --- |
+| `rack-slice`: 120 VMs among 4,000 endpoints | Wire ratio | **1.24, 1.48, 1.24** | 1.61 | 1.12 |
+| | p99 of silence, ms | **16, 31, 12** | 17 | 10 |
+| | Worst route, ms | 89, 90, 89 | 129 | 100 |
+| `fast-links`: 32 GiB over 50 Gb/s | Wire ratio | **1.30, 1.23, 1.23** | 1.58, 1.58, 1.46 | 1.15 |
+| | CPU seconds for each GiB | **3.6, 3.6, 3.7** | | 1.4 |
 
 ## Huge pages for blocks with zeros
 

@@ -64,12 +64,8 @@ func (a attacker) failToOffer(what, vm, move, to string) {
 	a.t.Helper()
 	host, err := a.Host(a.t.Context(), to)
 	must.Do(a.t, err)
-	link := stream.NewLink(a.t.Context(), func(ctx context.Context) (conn *stream.Conn, err error) {
-		err = a.underlay.Do(func() error {
-			conn, err = stream.Dial(ctx, a.id, host, stream.Hello{Purpose: stream.Offer, VM: vm, Move: move, Channels: 1})
-			return err
-		})
-		return conn, err
+	link := stream.NewLink(a.t.Context(), func(ctx context.Context) (*stream.Conn, error) {
+		return stream.DialVia(ctx, a.underlay.DialContext, a.id, host, stream.Hello{Purpose: stream.Offer, VM: vm, Move: move, Channels: 1})
 	})
 	defer link.Close()
 	if answer := <-link.In; answer.Ready || !strings.Contains(answer.Reason, "no open move") {

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -197,16 +198,96 @@ func TestADestroyThatEndsOnlyTheOldCopyIsNotConfirmed(t *testing.T) {
 	there.awaitTicks("db")
 }
 
+// Bug 1400.
 func TestVirshStartsNoSecondCopyOnAnotherHost(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	disk := diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>") // so that no lock stops a second copy
 	here.adopt(disk)
-	there.sh("cat >/run/db.xml <<'END'\n%s\nEND", domainXML("db", disk))
-	there.wantRefusal("running on r0h0", "virsh create /run/db.xml")
-	there.wantRefusal("running on r0h0", "virsh define /run/db.xml; virsh start db")
+	here.sh("virsh save db %s/memory; virsh restore %[1]s/memory", l.shared)
+	l.eventuallySays("vm list db", "running")
+	there.sh("cat >/run/db.xml <<'END'\n%s\nEND\nvirsh define /run/db.xml", domainXML("db", disk))
+	wantRefusals := func(reason string) {
+		t.Helper()
+		var starts sync.WaitGroup
+		for _, start := range []string{"create /run/db.xml", "start db", "restore " + l.shared + "/memory"} {
+			starts.Go(func() { there.wantRefusal(reason, "virsh "+start) })
+		}
+		if starts.Wait(); len(there.pids(qemuProgram)) > 0 {
+			t.Fatal("a second copy runs")
+		}
+	}
+	wantRefusals("running on r0h0")
+
 	here.sh("virsh destroy db")
 	l.eventuallySays("vm list db", "stopped")
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh start db")
+	wantRefusals("r0h0 does not answer")
+
+	here.startAgent()
+	l.eventually("Ferry knows that db runs", func() bool { return l.vm("db").State == "running" && len(here.pids(keeperProgram)) > 0 })
+	here.kill(here.pids(qemuProgram)...)
+	l.eventuallySays("vm list db", "lost")
 	there.sh("virsh start db")
+	l.expect(3, "vm start db", "r1h0")
+	there.sh("virsh destroy db")
+	l.eventually("db starts on its own host", func() bool { return here.succeeds("virsh start db || virsh list --name | grep -x db") })
+
+	here.sh("virsh destroy db")
+	there.sh("virsh start db")
+	here.wantRefusal("may have been booted on another host", "virsh start db")
+	l.expect(0, "vm adopt db --at r1h0 --max-silence 10s")
+	there.awaitTicks("db")
+}
+
+// Bug 1402. No controller runs to save the definition, or no agent to record the edit.
+func TestATransientDomainBootsWithNoDiskThatWasDetached(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	for _, name := range []string{"heard", "unheard"} {
+		here.adoptOther(name, diskXML(l.image(name+".raw", 'A'), "raw", "vda", "")+
+			"<controller type='scsi' model='virtio-scsi'/><disk type='file'><source file='"+l.image(name+".data", 'B')+"'/><target dev='sda' bus='scsi'/></disk>")
+		here.sh("virsh undefine %s", name)
+		l.awaitDefinition(name, func(p libvirt.Portable) bool { return p.Transient && p.Log.Mark != "" })
+	}
+	controllers := []*stoppedDaemon{l.kill("controller0"), l.kill("controller1")}
+	here.sh("virsh 'detach-disk heard sda; destroy heard'")
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh 'detach-disk unheard sda; destroy unheard'")
+	for _, controller := range controllers {
+		controller.start()
+	}
+	here.startAgent()
+	for _, name := range []string{"heard", "unheard"} {
+		l.eventuallySays("vm list "+name, "stopped")
+		l.expect(3, "vm start "+name, "would lose its last edit", "--lose-state")
+		l.expect(0, "vm start "+name+" --lose-state")
+	}
+}
+
+// Bug 1403.
+func TestTheDoorRefusesNoEditThatItNeedNot(t *testing.T) {
+	l, here, _ := newLabWithDrives(t)
+	here.sh("cp %s %s/local.raw", l.image("local.raw", 'A'), libvirt.ImagesDir)
+	here.adoptOther("local", diskXML(libvirt.ImagesDir+"/local.raw", "raw", "vda", ""))
+	here.adoptOther("reader", diskXML(l.image("reader.raw", 'A'), "raw", "vda", "<readonly/>"))
+	l.awaitDefinition("reader", func(libvirt.Portable) bool { return true })
+	l.eventually("the host knows that the ledger has the definition", func() bool {
+		return here.succeeds("find /etc/libvirt /run/libvirt -name '*.stays' | grep .")
+	})
+
+	here.kill(here.pids(l.bin)...)
+	var edit sync.WaitGroup
+	edit.Go(func() { here.sh("touch /run/editing; virsh desc reader --config --title edited") })
+	here.sh("until [ -e /run/editing ]; do sleep 0.01; done; sleep 0.2")
+	here.startAgent()
+	edit.Wait()
+
+	here.sh("virsh autostart local --disable; virsh autostart reader --disable")
+	here.cutPower()
+	here.startLibvirt()
+	here.sh("%s libvirt-door %s", l.bin, here.data)
+	here.awaitDoor()
+	here.sh("virsh desc local --config --title edited")
 }
 
 // The host boots as under systemd: libvirt's socket, then ferry-door.service, a client, and at last the agent.
@@ -238,4 +319,17 @@ func TestNoEvacuationDropsMemoryThatWasSavedWhileTheAgentWasDown(t *testing.T) {
 	here.sh("virsh managedsave db")
 	here.powerOff()
 	l.eventuallySays("host evacuate r0h0 --fenced", "--lose-state")
+}
+
+// Bug 1386. The definition is saved before the agent has looked at the domain's adoption.
+func TestADomainWithLocalDisksCanBeEditedWhileItsAgentIsDown(t *testing.T) {
+	const image = "/var/lib/libvirt/images/db.raw"
+	l, here, _ := newLibvirtLab(t)
+	here.sh("mkdir -p $(dirname %s); cp %s %[1]s", image, l.image("db.raw", 'A'))
+	here.adopt(diskXML(image, "raw", "vda", ""))
+	l.eventually("the door has been told", func() bool {
+		return here.succeeds("find /etc/libvirt /run/libvirt -name $(virsh domuuid db).stays | grep .")
+	})
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh desc db --config edited")
 }

@@ -21,7 +21,7 @@ vms: [{group: idle, at: r0h0, memory: 16MiB}]
 
 // useFenceAgent restarts the only controller with Debian's fence_redfish. The BMCs are on that
 // controller's loopback, and call cutPower.
-func (l *lab) useFenceAgent(cutPower func(host string)) *bmctest.BMC {
+func (l *lab) useFenceAgent(cutPower func(host string), flags ...string) *bmctest.BMC {
 	pid, _ := l.process(filepath.Join(l.dir, "nodes", "controller0", "certs"))
 	network := must.Get(os.Open(fmt.Sprintf("/proc/%d/ns/net", pid)))
 	defer network.Close()
@@ -33,6 +33,7 @@ func (l *lab) useFenceAgent(cutPower func(host string)) *bmctest.BMC {
 	bmc := bmctest.Serve(l.t, listener, cutPower)
 	controller := l.kill("controller0")
 	controller.args = append(controller.args, "--fence", bmctest.Agent, "--fence-options", bmc.OptionsFile)
+	controller.args = append(controller.args, flags...)
 	controller.start()
 	l.eventuallyRuns("host", "list")
 	return bmc

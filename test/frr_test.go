@@ -91,14 +91,15 @@ func (b *bystander) documented(language string, vni uint32) string {
 	return strings.NewReplacer("4242", fmt.Sprint(vni), "SECRET", "lab").Replace(string(block[1]))
 }
 
-func (b *bystander) startFRR(vni uint32) {
+// startFRR follows docs/evpn.md, with some pairs of old and new text replaced.
+func (b *bystander) startFRR(vni uint32, changes ...string) {
 	for _, name := range []string{"zebra", "bgpd"} {
 		own := filepath.Join(b.dir, name)
 		b.daemon("/usr/lib/frr/"+name, "--config_file", os.DevNull, "--pid_file", own+".pid", "--log", "stdout",
 			"--socket", filepath.Join(b.dir, "zserv"), "--vty_socket", b.dir, "--vty_port", "0")
 		b.until(name+" listens", func() bool { _, err := os.Stat(own + ".vty"); return err == nil })
 	}
-	must.Do(b.t, os.WriteFile(filepath.Join(b.dir, "frr.conf"), []byte(b.documented("frr", vni)), 0o644))
+	must.Do(b.t, os.WriteFile(filepath.Join(b.dir, "frr.conf"), []byte(strings.NewReplacer(changes...).Replace(b.documented("frr", vni))), 0o644))
 	b.sh(b.ns, "vtysh --vty_socket . -f frr.conf")
 }
 
@@ -180,6 +181,38 @@ func TestFRRFollowsAVM(t *testing.T) {
 	l.until("the capture has the end of the session", func() bool { return b.tshark("bgp.type == 3", "frame.number") != "" })
 	capture.Cancel()
 	b.checkCapture(db, sequences)
+}
+
+// FRR is in an AS of four bytes, and speaks BGP from another address than its VTEP's. It gains the
+// tenant only after its sessions are up, and asks for the routes that it had filtered out.
+func TestASwitchOfAPairFollowsADrain(t *testing.T) {
+	const vtep = "10.0.0.9"
+	l := newLab(t, smallFabric).up()
+	b, db := l.bystander(), l.vm("db-0")
+	l.ferry("host", "add", "switch", "--addr", "10.0.0.1")
+	l.ferry("host", "add", "vtep", "--addr", vtep)
+	l.ferry("vm", "create", "server", "--at", "vtep", "--interface", "server", "--tenant", "acme", "--mac", "02:00:00:00:0f:0f", "--ip", "100.100.0.1")
+	b.sh(b.ns, "ip address add "+vtep+"/32 dev lo; ip link add server type veth peer peer\n"+strings.ReplaceAll(b.documented("sh", db.VNI), "10.0.0.1", vtep))
+	b.startFRR(db.VNI, "64512", "4200000001", "ip nht", "route-map tenants deny 1\nip nht", "  advertise-all-vni", "  neighbor ferry route-map tenants in\n  advertise-all-vni")
+	vtysh := func(commands string) string { return b.sh(b.ns, "vtysh --vty_socket . "+commands) }
+	l.until("FRR has had both tables", func() bool {
+		return strings.Count(vtysh("-c 'show bgp neighbors'"), "End-of-RIB received: L2VPN EVPN") == 2
+	})
+	vtysh("-c configure -c 'route-map tenants permit 1' -c end -c 'clear bgp l2vpn evpn * soft in'")
+	kernelFollows := func() {
+		host := l.hostAddresses()[l.vm("db-0").Host]
+		for _, mac := range []string{db.MAC, "00:00:00:00:00:00"} { // the second is for floods
+			l.until("FRR's kernel sends "+mac+" to "+host, func() bool {
+				return strings.Contains(b.sh(b.ns, "bridge fdb show"), fmt.Sprintf("%s dev vxlan%d dst %s ", mac, db.VNI, host))
+			})
+		}
+	}
+	kernelFollows()
+	l.ferry("drain", "r0") // which fails unless r0 is safe to power off
+	kernelFollows()
+	if summary := vtysh("-c 'show bgp neighbors'"); strings.Count(summary, "Connections established 1; dropped 0") != 2 {
+		t.Errorf("a session was reset:\n%s", summary)
+	}
 }
 
 func (b *bystander) tshark(filter, field string) string {

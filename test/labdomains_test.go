@@ -74,3 +74,31 @@ steps: [{bounce: db-0, via: [r1h0, r0h0], moves: 12, deadline: 6m}]`).run()
 		t.Errorf("%d moves lost %d of %d requests, and duplicated %d", committed(report), p.Lost, p.Sent, p.Duplicated)
 	}
 }
+
+const oneBridgedDomain = `
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
+vms: [{group: db, at: r0, memory: 192MiB, hypervisor: libvirt, bridged: true, fill: {zero: 0.9}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 1s}}]
+traffic: [{to: db, from: [r0, r1], rate: 1000}]
+`
+
+func TestMovesOfABridgedDomainLoseNoRequest(t *testing.T) {
+	report := newLab(t, oneBridgedDomain+"steps: [{bounce: db-0, via: [r1h0, r0h0], moves: 4, deadline: 4m}]").run()
+	if p := report.Packets; committed(report) != 4 || p.Lost != 0 || p.Duplicated != 0 || report.Promises[judge.Loss] != judge.Held {
+		t.Error(report.Table())
+	}
+}
+
+// The judge asks that the guest answer again after each, and that no request be carried out twice.
+func TestNoFaultInItsRedirectLeavesABridgedDomainDeaf(t *testing.T) {
+	newLab(t, oneBridgedDomain+`
+steps: [{bounce: db-0, via: [r1h0, r0h0], moves: 6, deadline: 8m}]
+faults:
+  - {when: {phase: paused}, do: kill, target: source, for: 1s}
+  - {when: {phase: transferred}, do: kill, target: destination, for: 1s}
+  - {when: {phase: committed}, do: kill, target: destination, for: 1s}
+  - {when: {phase: committed, nth: 2}, do: kill, target: source, for: 1s}
+  - {when: {phase: committed, nth: 3}, do: freeze-all, target: source, for: 1s}
+  - {when: {phase: committed, nth: 4}, do: cut, target: source, for: 1s}
+  - {when: {phase: committed, nth: 5}, do: freeze, target: destination, for: 1s}
+  - {when: {phase: committed, nth: 6}, do: crash, target: source, for: 1s}`).run()
+}

@@ -45,7 +45,7 @@ var virshCommands = []virshCommand{
 	{name: "set-lifecycle-action", script: "virsh set-lifecycle-action $D crash restart --live", proof: "virsh dumpxml $D | grep '<on_crash>restart'"},
 	{name: "autostart", script: "virsh autostart $D", proof: "virsh list --autostart --name | grep -x $D"},
 	{name: "define", script: defineEdited, proof: "virsh dumpxml --inactive $D | grep edited"},
-	// A source that has let go keeps this definition, as it would keep one that came after the move.
+	// A source whose copy has ended keeps this definition, as it would keep one that came after the move.
 	{name: "define a transient domain", before: "virsh undefine $D; virsh destroy $D; virsh create /run/domain.xml", script: defineEdited, proof: "grep edited $HOSTS/*/etc/qemu/$D.xml"},
 	{name: "undefine", script: "virsh undefine $D", proof: "virsh list --transient --name | grep -x $D"},
 	{name: "dump", script: "virsh dump $D $F.dump", proof: "test -s $F.dump"},

@@ -17,6 +17,7 @@ import (
 	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -25,6 +26,8 @@ import (
 // This file plays random histories of an operator's commands, outages, moves and boots on one
 // domain. After each step, the test has QEMU write and flush a number on both disks. Every boot
 // must show all those writes, or be refused. See journal/one-rule-for-boots.md.
+//
+// A seed fixes every step: each has dice of its own, and chooses by what has been ordered, not by what came of it.
 
 var (
 	historyBoots = flag.Int("history-boots", 16, "how many boots the histories of a domain have in all")
@@ -73,9 +76,10 @@ func TestNoBootInADomainsHistoryLosesAWrite(t *testing.T) {
 	t.Parallel()
 	for seed, left := *historySeed, *historyBoots; left > 0; seed, left = seed+1, left-bootsPerHistory {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			h := newHistory(t, seed, count)
+			h := newHistory(t, count)
 			for boots := 0; boots < min(left, bootsPerHistory) && !t.Failed(); {
-				if h.write(); h.dice.IntN(3) > 0 {
+				h.write()
+				if h.dice = rand.New(rand.NewPCG(seed, uint64(h.step))); h.dice.IntN(3) > 0 {
 					h.change()
 				} else {
 					h.boot()
@@ -88,21 +92,23 @@ func TestNoBootInADomainsHistoryLosesAWrite(t *testing.T) {
 
 type history struct {
 	*libvirtLab
-	dice  *rand.Rand
-	count func(string)
-	saved func() libvirt.Portable
+	dice   *rand.Rand
+	count  func(string)
+	saved  func() libvirt.Portable
+	intent func() fleet.Intent
 
 	here, there *libvirtHost
 	step        int
 	story       []string // since the last boot
 	definitions []string // all that the domain has had
 	job         string   // the disk that has a block job
+	orderedJob  string   // the disk that would have one, if libvirt and Ferry had refused nothing
 	transient   bool
 	outage      bool // no process of Ferry's runs on the domain's host
 }
 
-func newHistory(t *testing.T, seed uint64, count func(string)) *history {
-	h := &history{dice: rand.New(rand.NewPCG(seed, 0)), count: count}
+func newHistory(t *testing.T, count func(string)) *history {
+	h := &history{count: count}
 	h.libvirtLab, h.here, h.there = newLibvirtLab(t)
 	store, _ := h.openLedger()
 	h.saved = func() libvirt.Portable {
@@ -110,6 +116,9 @@ func newHistory(t *testing.T, seed uint64, count func(string)) *history {
 		must.Do(t, proto.Unmarshal(must.Get(store.Document(t.Context(), ledgerv1.DefinitionPrefix+"db")), &saved))
 		p, _ := libvirt.Unpack(saved.Packed) // there may be none yet
 		return p
+	}
+	h.intent = func() fleet.Intent {
+		return must.Get(store.Intents(t.Context(), h.here.name))[h.here.sh("virsh domuuid db")]
 	}
 	devices := `<disk type='file' device='cdrom'><source file='` + h.image("cd0", 'A') + `'/><target dev='hdc'/><readonly/></disk>`
 	h.image("cd1", 'B')
@@ -140,11 +149,15 @@ func (h *history) pick(choices ...string) string { return choices[h.dice.IntN(le
 // cell is the arguments with which qemu-io writes or checks the number of a step.
 func cell(step int) string { return fmt.Sprintf("-P %d %d 512", step%255+1, (1+step%cells)<<16) }
 
+// latest is cell for the place that every step writes, as a file system does its journal. Without it, an
+// overlay that has been committed would by luck show the later writes to its base.
+func latest(step int) string { return fmt.Sprintf("-P %d 0 512", step%255+1) }
+
 func (h *history) write() {
 	h.step++
 	var orders []string
 	for i := range historyDisks {
-		for _, order := range []string{"write " + cell(h.step), "flush"} {
+		for _, order := range []string{"write " + cell(h.step), "write " + latest(h.step), "flush"} {
 			orders = append(orders, fmt.Sprintf(`qemu-monitor-command db --hmp 'qemu-io -d /machine/peripheral/virtio-disk%d/virtio-backend "%s"'`, i, order))
 		}
 	}
@@ -157,7 +170,7 @@ func (h *history) write() {
 func (h *history) hasAllWrites(on *libvirtHost, definition string) bool {
 	var domain libvirtxml.Domain
 	must.Do(h.t, domain.Unmarshal(definition))
-	reads, script := "", ""
+	reads, script := fmt.Sprintf("-c 'read -q %s'", latest(h.step)), ""
 	for step := max(1, h.step-cells+1); step <= h.step; step++ {
 		reads += fmt.Sprintf(" -c 'read -q %s'", cell(step))
 	}
@@ -205,12 +218,12 @@ func (h *history) snapshot(disks ...string) bool {
 // change takes one step that leaves the guest running. libvirt may refuse it, as it does a commit of an image that has no base.
 func (h *history) change() {
 	steps := []string{"old definition", "old definition", "outage", h.pick("resize", "CD", "attach or detach"), h.pick("undefine or define", "outage", "old definition")}
-	if h.job != "" {
+	if h.orderedJob != "" {
 		steps = append(steps, "pivot", "pivot", "pivot", "pivot", "pivot", "abort")
 	} else {
 		steps = append(steps, "snapshot", "snapshot", "snapshot of both", "copy", "commit", "commit", "move")
 	}
-	step, disk, done := h.pick(steps...), cmp.Or(h.job, h.pick(historyDisks...)), true
+	step, disk, done := h.pick(steps...), cmp.Or(h.orderedJob, h.pick(historyDisks...)), true
 	virsh := func(format string, args ...any) bool { return h.here.succeeds("virsh "+format, args...) }
 	switch step {
 	case "snapshot":
@@ -218,14 +231,17 @@ func (h *history) change() {
 	case "snapshot of both":
 		done = h.snapshot(historyDisks...)
 	case "copy":
+		h.orderedJob = disk
 		if done = virsh("blockcopy db %s %s/%[1]s.%[3]d --format qcow2 --transient-job --wait", disk, h.shared, h.step); done {
 			h.job = disk
 		}
 	case "commit":
+		h.orderedJob = disk
 		if done = virsh("blockcommit db %s --active --shallow --wait", disk); done {
 			h.job = disk
 		}
 	case "pivot", "abort":
+		h.orderedJob = ""
 		if done = virsh("blockjob db %s --%s", disk, step); done {
 			h.job = ""
 		}
@@ -291,7 +307,8 @@ func (h *history) awaitSave() {
 			isProven = isProven && err == nil && (!f.ReadOnly || f.Modified == base.ModTime().UnixNano())
 		}
 		flags := map[bool]string{false: "--inactive"}[h.transient]
-		return isProven && strings.TrimSpace(p.Definition) == h.here.sh("virsh dumpxml db --migratable --security-info %s", flags)
+		lacksEdit, _ := p.Includes.Lacks(h.intent())
+		return isProven && !lacksEdit && strings.TrimSpace(p.Definition) == h.here.sh("virsh dumpxml db --migratable --security-info %s", flags)
 	})
 }
 
@@ -335,11 +352,11 @@ func (h *history) boot() {
 		h.here.boot()
 		h.outage = false
 		h.eventually("Ferry knows that db has ended", func() bool { return h.vm("db").State != "running" })
-		ferry("vm", "start", "db", "--at", h.here.name)
+		ferry("vm", "start", "db", "--at", h.here.name, "--lose-state") // which accepts a lost edit, but no lost write
 	case "evacuation":
 		h.here.powerOff()
 		h.eventuallyRuns("host", "down", h.here.name, "--fenced")
-		ferry("vm", "start", "db", "--fenced", "--lose-state") // which accepts a lost edit, but no lost write
+		ferry("vm", "start", "db", "--fenced", "--lose-state")
 		h.here.boot()
 		h.eventuallyRuns("host", "up", h.here.name)
 		h.outage = false
@@ -377,6 +394,9 @@ func (h *history) boot() {
 	}
 	if h.story = nil; booted || !runs {
 		h.job = ""
+	}
+	if how != "reboot" { // whose refusal leaves the job running
+		h.orderedJob = ""
 	}
 	if !runs {
 		h.bootFrom(truth)

@@ -58,7 +58,7 @@ func TestADryRunVetsAnImageThatComesWithoutADisk(t *testing.T) {
 	there.confine()
 	here.sh("cp %s %s", l.image("seed.iso", 'B'), image)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(image, "raw", "vdb", "<readonly/>"))
-	there.awaitRefusal(image, "domains-may-use")
+	there.awaitRefusal(image, "try: ferry allow read-only:"+image+"\n")
 
 	there.confine(libvirt.ImagesDir)
 	l.moveDomain("move", "db", "--to", there.name)

@@ -26,9 +26,9 @@ func TestADryRunNamesAllOfADomainsObstaclesAtOnce(t *testing.T) {
 	there.sh("ip link set tenant up; cp /run/own.conf /etc/libvirt/libvirtd.conf; mkdir /var/log/instance")
 	there.restartLibvirt()
 
-	here.sh(`echo "<domaincheckpoint><name>full</name><disks><disk name='vdb'/></disks></domaincheckpoint>" | virsh checkpoint-create db /dev/stdin; virsh suspend db`)
-	there.awaitRefusal("has checkpoints", "is suspended")
-	here.sh("virsh resume db; virsh checkpoint-delete db full")
+	here.sh(`for name in one two; do virsh snapshot-create-as db $name --memspec /var/cache/$name --diskspec vda,snapshot=no; done`)
+	there.awaitRefusal("needs /var/cache/one", "needs /var/cache/two")
+	here.sh("virsh snapshot-delete db one --children --metadata")
 	l.eventually("the dry run passes", func() bool { return l.try("move", "db", "--to", there.name, "--dry-run").code == 0 })
 	l.ferry("move", "db", "--to", there.name)
 	there.awaitTicks("db")

@@ -60,7 +60,7 @@ func TestARackOnCephDrainsAndReturnsWithNoDiskStalled(t *testing.T) {
 		here.start(name, strings.Replace(domainXML(name, l.disk(name)), domainMAC, fmt.Sprint("52:54:00:00:00:7", i), 1))
 	}
 	l.ferry("vm", "adopt", "--all", "--at", here.name, "--max-silence", "10s")
-	judges := map[string]func(func() []byte){}
+	judges := map[string]func(func() []byte) time.Duration{}
 	for _, name := range names {
 		judges[name] = l.watchWrites(name, 10*time.Second)
 	}

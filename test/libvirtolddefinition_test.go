@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -180,4 +181,38 @@ func TestVirshGivesADomainAnImageThatCannotBeAnOlderOne(t *testing.T) {
 	there.sh("virsh blockcopy db vda %s/copy --transient-job --pivot", l.shared)
 	move(there, here)
 	swap(here, "third", false)
+}
+
+// Bug 1401.
+func TestNoBootUsesANetworkDiskOnItsOldServer(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	diskOn := func(port int) string {
+		here.sh("qemu-nbd --fork -t -e 8 -b 127.0.0.1 -p %d -x db -f raw %s >/dev/null 2>&1", port, l.image(fmt.Sprint("db.", port), 'A'))
+		return fmt.Sprintf("<disk type='network'><driver type='raw'/><target dev='vda' bus='virtio'/><source protocol='nbd' name='db'><host name='127.0.0.1' port='%d'/></source></disk>", port)
+	}
+	here.adopt(diskOn(10901))
+	here.sh("virsh dumpxml db --inactive >/run/old.xml; cat >/run/new.xml <<'END'\n%s\nEND", diskOn(10902))
+	here.sh("virsh blockcopy db vda --xml /run/new.xml --reuse-external --transient-job --wait --pivot; virsh destroy db; virsh start db; virsh define /run/old.xml")
+	l.eventually("Ferry knows that db runs", func() bool { return l.vm("db").State == "running" })
+	l.expect(3, "vm reboot db --force", "nbd:db on 127.0.0.1:10902")
+	here.wantRefusal("nbd:db on 127.0.0.1:10902", "virsh destroy db; virsh start db")
+	here.sh("sed s/10901/10902/ /run/old.xml | virsh define /dev/stdin; virsh start db")
+}
+
+// Bug 1404. The domain has had a backup, a job that failed, a change of CD, and a boot on another host.
+func TestADomainThatHasSwitchedImagesStillSwapsADisk(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(l.image("data.raw", 'B'), "raw", "vdb", "") +
+		"<disk type='file' device='cdrom'><source file='" + l.image("first.iso", 'C') + "'/><target dev='hdc'/></disk>")
+	here.sh("virsh snapshot-create-as db top --disk-only --no-metadata; virsh blockcommit db vda --active --pivot --wait; virsh blockcommit db vdb --active --pivot --wait")
+	here.wantRefusal("error", "virsh blockcopy db vda "+l.image("wrong", 'D')+" --reuse-external --format qcow2 --transient-job")
+	here.sh("virsh change-media db hdc %s --update", l.image("second.iso", 'E'))
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "vm start db --at r1h0")
+
+	there.sh("qemu-io -c 'write 0 512' %s/data.top", l.shared) // an empty overlay would be as good as its base
+	there.sh("virsh detach-disk db vdb --config; virsh attach-disk db %s/data.top vdc --subdriver qcow2 --config", l.shared)
+	l.expect(3, "vm reboot db --force", "data.top")
+	there.sh("virsh detach-disk db vdc --config; virsh attach-disk db %s vdc --config", l.image("new.raw", 'F'))
+	l.expect(0, "vm reboot db --force")
 }

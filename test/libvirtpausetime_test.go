@@ -10,11 +10,20 @@ import (
 )
 
 func TestADomainsPauseIsReportedFromWhenQEMUBeganIt(t *testing.T) {
+	checkHeldPauseIsReported(t, func(_ *libvirtHost, daemon int) { syscall.Kill(daemon, syscall.SIGCONT) })
+}
+
+// Bug 563. Nobody ever hears QEMU's event.
+func TestADomainsPauseIsReportedIfLibvirtDiesBeforeItTells(t *testing.T) {
+	checkHeldPauseIsReported(t, func(h *libvirtHost, _ int) { domainFaults["kill libvirtd"](h) })
+}
+
+func checkHeldPauseIsReported(t *testing.T, end func(h *libvirtHost, daemon int)) {
 	const frozen = 3 * time.Second
 	l, here, _ := newLibvirtLab(t)
 	daemon := here.holdInThePause(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
 	time.Sleep(frozen)
-	syscall.Kill(daemon, syscall.SIGCONT)
+	end(here, daemon)
 	var pause []string
 	l.eventually("an event gives the pause", func() bool {
 		pause = regexp.MustCompile(` pause=(\S+)`).FindStringSubmatch(l.ferry("events"))

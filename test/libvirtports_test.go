@@ -25,7 +25,7 @@ func (h *libvirtHost) adoptLinux(recipe linux.Recipe, devices string, edits ...s
 	for _, host := range h.hosts { // so that QEMU misses no write; see libvirtd.TrackSmallGuests
 		host.sh(`sed 's/= 32768 /= 163840 /' /run/qemu >/run/edited; cat /run/edited >/run/qemu`)
 	}
-	boot := fmt.Sprintf("<kernel>%s</kernel><initrd>%s</initrd><cmdline>ip=%s:::255.255.255.0 %s</cmdline></os>", g.Kernel, g.Initrd, domainIP, g.Cmdline)
+	boot := fmt.Sprintf("<kernel>%s</kernel><initrd>%s</initrd><cmdline>ip=%s:::255.255.255.0 %s</cmdline></os>", g.Kernel, g.Initrd, domainIP, strings.Replace(g.Cmdline, "ipv6.disable=1 ", "", 1))
 	h.sh("cat >/run/domain.xml <<'END'\n%s\nEND\nvirsh define /run/domain.xml; virsh start db",
 		strings.NewReplacer(append(edits, ">32</memory>", ">160</memory>", "</os>", boot)...).Replace(domainXML("db", devices)))
 	h.eventually("Linux has booted", func() bool { return strings.Contains(h.console("db"), "up\r\n") })
@@ -72,6 +72,17 @@ echo "<filter name='outer' chain='root'><filterref filter='own-address'/></filte
 	addresses := []string{"100.64.0.60", "100.64.1.60", "100.64.2.60", "100.64.3.60"}
 	here.awaitPings(addresses...)
 
+	// Bug 1383. A listing that writes the rules would collide with libvirt's own commands.
+	here.sh("stdbuf -oL nft monitor >/run/changes 2>&1 & echo $! >/run/monitor; sleep 0.5")
+	l.ferry("move", "db", "--to", there.name, "--dry-run")
+	if changes := here.sh("kill $(cat /run/monitor); cat /run/changes"); changes != "" {
+		t.Errorf("a dry run has changed the host's rules:\n%s", changes)
+	}
+
+	// Bugs 1384 and 1385. The destination has a larger MTU, and the port of an earlier stay in another bridge.
+	here.sh("ip link set cable mtu 9000")
+	there.sh("ip link set cable mtu 9000; ovs-vsctl add-br earlier -- set bridge earlier datapath_type=netdev -- add-port earlier tapovs 2>/dev/null")
+
 	// The test writes further leases where libvirt would. An old one is refused, and a late one must follow.
 	const leases, oldLease, lateLease = "/run/libvirt/network/nwfilter.leases", "100.64.0.59", "100.64.0.61"
 	owner := here.sh("virsh domuuid db") + "-" + domainMAC
@@ -89,9 +100,12 @@ echo "<filter name='outer' chain='root'><filterref filter='own-address'/></filte
 				t.Errorf("the filters of %s do not know the guest before it runs there:\n%s", to.name, rules)
 			}
 		})
-		l.ferry("move", "db", "--to", to.name)
+		l.moveAndEnd(l.hosts[l.vm("db").Host], to)
 		there.sh("grep -F %s %s", lateLease, leases)
 		here.awaitPings(addresses...)
+		if to == there {
+			there.sh("[ $(cat /sys/class/net/tenant/mtu) = 9000 ]; [ $(ovs-vsctl port-to-br tapovs) = br-int ]")
+		}
 	}
 }
 
@@ -109,6 +123,15 @@ func TestADomainStaysUnlessItsPortWouldBeConnected(t *testing.T) {
 	there.sh(`ovs-vsctl add-br br-ex -- set bridge br-ex datapath_type=netdev -- add-port br-ex uplink \
 		-- add-port br-ex to-int -- set interface to-int type=patch options:peer=to-ex \
 		-- add-port br-int to-ex -- set interface to-ex type=patch options:peer=to-int`)
+
+	// A controller makes tunnels when a guest needs them, but nobody would add a missing card.
+	there.sh("ovs-vsctl del-port uplink -- set bridge br-ex fail_mode=secure")
+	there.awaitRefusal("bridge br-int has no port that leads off the host")
+	here.sh("ovs-vsctl del-port uplink -- add-port br-int tunnel -- set interface tunnel type=vxlan options:remote_ip=192.0.2.9 options:dst_port=8472")
+	l.eventually("the dry run passes", func() bool { return l.try("move", "db", "--to", there.name, "--dry-run").code == 0 })
+	there.sh("ovs-vsctl clear bridge br-ex fail_mode")
+	there.awaitRefusal("bridge br-int has no port that leads off the host")
+	there.sh("ovs-vsctl add-port br-ex uplink")
 
 	here.cable(there, "cable", "ip link set cable master tenant")
 	there.sh("ip link set cable nomaster")
@@ -152,4 +175,15 @@ func TestAMoveLeavesNoGuestFrozen(t *testing.T) {
 	l.at(trace.Pausing, func() { there.sh("virsh domfsfreeze db") })
 	l.ferry("move", "db", "--to", here.name)
 	here.awaitTicks("db")
+
+	// Bug 1460. One that is made on the destination stays. A change that is under way there delays Ferry's question.
+	l.at(trace.Committed, func() {
+		there.sh(`setsid --fork flock --shared /run/libvirt/ferry-door/$(virsh domuuid db).changes \
+			sh -c 'touch /run/held; until virsh domfsfreeze db; do sleep 0.05; done; rm /run/held' >/dev/null 2>&1
+			until [ -e /run/held ]; do sleep 0.05; done`)
+	})
+	l.ferry("move", "db", "--to", there.name)
+	if said := there.sh("while [ -e /run/held ]; do sleep 0.05; done; sleep 3; virsh domfsthaw db"); !strings.Contains(said, "Thawed 1 ") {
+		t.Errorf("Ferry has thawed a backup's freeze: the backup's own thaw says %q", said)
+	}
 }

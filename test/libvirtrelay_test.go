@@ -77,7 +77,7 @@ func (l *libvirtLab) moveDomain(args ...string) movedDomain {
 func TestAWriteThatQEMUMissesIsRepairedInThePauseOrFoundAfterIt(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.start("db", strings.Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")), "memballoon model='none'", "memballoon model='virtio'", 1))
-	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "1m")
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "1m", "--check-silence", "1m")
 	missed := randomBytes(2 * fleet.PageSize)
 	l.at(trace.Paused, func() { here.writeUnlogged(missed) })
 	l.at(trace.Transferred, func() { here.writeUnlogged(make([]byte, fleet.PageSize)) }) // as its balloon would

@@ -40,10 +40,13 @@ func TestASourceCannotRunAProgramOnItsDestination(t *testing.T) {
 	// Whoever has broken into the source does this, long after the adoption.
 	here.sh(`echo "<interface type='ethernet'><script path='%s/program'/><model type='virtio'/><rom enabled='no'/></interface>" >/run/card.xml
 		virsh attach-device db /run/card.xml --live`, l.shared)
-	there.awaitRefusal("devices/interface/script", "domains-may-use")
+	there.awaitRefusal("WARNING: for db, and only if you trust every host with root on the others: ferry allow devices/interface/script")
 
-	// A source that lies says nothing of that in the dry run. So does one whose definition is this long, even compressed.
 	here.sh("virsh desc db --live $(head -c 60000 /dev/urandom | base64 -w0)")
+	there.awaitRefusal("devices/interface/script")
+
+	// A source that lies says nothing of that in the dry run. So does one whose title is this long, even compressed.
+	here.sh("virsh desc db --live --title $(head -c 60000 /dev/urandom | base64 -w0)")
 	moved := l.moveUntilRefused("devices/interface/script")
 	if user, err := there.attempt("cat /var/log/intruder"); err == nil {
 		t.Errorf("the source's program has run on the destination, as user %s. The move: %v", user, moved)

@@ -17,7 +17,8 @@ func (l *libvirtLab) writesOf(name string) (count int) {
 
 // watchWrites returns a function that ends the watch. That fails the test if the guest has ever waited for longer than
 // maxSilence between two writes, or if its disk lacks the last write that it saw completed, or has one that it never made.
-func (l *libvirtLab) watchWrites(name string, maxSilence time.Duration) (judge func(readDisk func() []byte)) {
+// It returns the longest wait.
+func (l *libvirtLab) watchWrites(name string, maxSilence time.Duration) (judge func(readDisk func() []byte) time.Duration) {
 	var watching sync.WaitGroup
 	var longest time.Duration
 	ended := make(chan struct{})
@@ -36,7 +37,7 @@ func (l *libvirtLab) watchWrites(name string, maxSilence time.Duration) (judge f
 			}
 		}
 	})
-	return func(readDisk func() []byte) {
+	return func(readDisk func() []byte) time.Duration {
 		l.t.Helper()
 		confirmed := l.writesOf(name)
 		l.eventually(name+" writes its disk", func() bool { return l.writesOf(name) > confirmed+1 })
@@ -50,5 +51,6 @@ func (l *libvirtLab) watchWrites(name string, maxSilence time.Duration) (judge f
 		if begun := l.writesOf(name) + 1; stored < confirmed || stored > begun {
 			l.t.Errorf("the disk of %s has write %d, after %d were confirmed and %d begun", name, stored, confirmed, begun)
 		}
+		return longest
 	}
 }

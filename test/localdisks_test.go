@@ -327,7 +327,9 @@ func TestARestoredStoreCannotBootTheSpareOfALocalDisk(t *testing.T) {
 
 func (l *lab) virshOn(host string, args ...string) (string, error) {
 	uri := "qemu+unix:///system?socket=" + must.Get(sandbox.Find(l.dir)).Path(libvirtd.Daemon(host).Socket())
+	began := time.Now()
 	out, err := exec.Command("virsh", append([]string{"--connect", uri}, args...)...).CombinedOutput()
+	l.note(began, host+": virsh "+strings.Join(args, " "), fmt.Sprintf("error: %v\n%s", err, out))
 	if err != nil {
 		return "", fmt.Errorf("virsh %v on %s: %w: %s", args, host, err, out)
 	}

@@ -1,11 +1,13 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -47,8 +49,25 @@ func TestADomainOutlastsTheTroublesOfItsDisksCopy(t *testing.T) {
 			d.withoutLibvirtd(from, d.awaitNewFlushes)
 		}},
 		{"the bitmap is lost", func() {
-			for node := range 9 { // only two of these names have a bitmap
-				virsh("qemu-monitor-command", "db-0", fmt.Sprintf(`{"execute": "block-dirty-bitmap-remove", "arguments": {"node": "libvirt-%d-storage", "name": "ferry-writes"}}`, node))
+			var nodes struct {
+				Return []struct {
+					Name    string                  `json:"node-name"`
+					Bitmaps []struct{ Name string } `json:"dirty-bitmaps"`
+				}
+			}
+			must.Do(t, json.Unmarshal([]byte(must.Get(d.virshOn(from, "qemu-monitor-command", "db-0", "query-named-block-nodes"))), &nodes))
+			removed := 0
+			for _, node := range nodes.Return {
+				for _, bitmap := range node.Bitmaps {
+					said := must.Get(d.virshOn(from, "qemu-monitor-command", "db-0",
+						fmt.Sprintf(`{"execute": "block-dirty-bitmap-remove", "arguments": {"node": %q, "name": %q}}`, node.Name, bitmap.Name)))
+					if strings.HasPrefix(node.Name, "libvirt-") && !strings.Contains(said, `"error"`) {
+						removed++
+					}
+				}
+			}
+			if removed == 0 {
+				t.Fatalf("no bitmap has been removed from %+v", nodes)
 			}
 			d.awaitLog(from, "were changed during its move")
 		}},

@@ -68,7 +68,10 @@ func TestADiskOfTheNextBootStaysWithAnybodyElseWhoUsesIt(t *testing.T) {
 
 	l.ferry("drain", here.name, "--prepare")
 	idle := strings.TrimSpace(here.sh("sleep 600 3>>%s >/dev/null 2>&1 & echo $!", next))
-	if r := l.try("drain", here.name, "--deadline", "15s"); r.code == 0 {
+	l.ferry("drain", here.name, "--deadline", "5m", "--id", "held", "--detach")
+	l.eventuallySays("explain held db", "another program has "+next+" open")
+	l.ferry("cancel", "held")
+	if r := l.try("attach", "held"); r.code == 0 || l.vm("db").Host != here.name || there.succeeds("test -e %s", next) {
 		t.Fatal("the disk has left a program that has it open:", r)
 	}
 	here.sh("kill %s; test -e %s", idle, next)

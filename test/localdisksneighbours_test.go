@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -77,6 +78,31 @@ func TestATemplateStaysWithACloneWhoseShareHasStalled(t *testing.T) {
 		l.ferry("drain", "r0h0", "--deadline=2m")
 		return l.vm("db").Host == "r1h0"
 	})
+}
+
+// Bug 1422.
+func TestATemplateStaysWithACloneOnAShareThatNoDefinitionHasShown(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.confine()
+	template := l.localImage(here)
+	here.adopt(diskXML(template, "raw", "vda", ""))
+	l.expect(0, "vm stop db --force")
+	wantKept := func(why string) {
+		t.Helper()
+		said := strings.Join(strings.Fields(l.ferry("drain", "r0h0", "--deadline=2m")), " ")
+		if !here.succeeds("test -e %s", template) || !strings.Contains(said, why) {
+			t.Fatal("the template had to stay with its clone:", said)
+		}
+		l.ferry("undrain", "r0h0")
+	}
+	here.sh("qemu-img create -f qcow2 -F raw -b %s %s/clone.qcow2", template, l.shared)
+	wantKept("clone.qcow2 reads")
+
+	l.freeze(l.server)
+	defer syscall.Kill(l.server, syscall.SIGCONT)
+	here.sh("virsh define /dev/stdin <<'END'\n%s\nEND", domainXML("clone", diskXML(l.shared+"/clone.qcow2", "qcow2", "vda", "")))
+	time.Sleep(time.Second) // for which a listing of the domains is good
+	wantKept("clone may be a linked clone")
 }
 
 // Bug 772.

@@ -58,7 +58,9 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	stallReturn := func(job string) {
 		must.Do(t, os.Remove(l.onDrive("r0h0", ".ferry-copy.db-0.raw"))) // so that the copy takes a while
 		l.ferry("undrain", "r0", "--return", "--detach", "--id", job)
-		l.eventually("the return has begun", func() bool { return allocatedBytes(l.onDrive("r0h0", ".ferry-copy.db-0.raw")) > 0 })
+		// An agent ends the call of a controller that has been frozen for 5 to 7s, and the whole copy takes as long.
+		half := allocatedBytes(l.onDrive("r1h0", "db-0.raw")) / 2
+		l.eventually("the return is half done", func() bool { return allocatedBytes(l.onDrive("r0h0", ".ferry-copy.db-0.raw")) > half })
 		l.signalControllers(syscall.SIGSTOP)
 		l.awaitLabelOf(uuid, "r1h0", "leaving")
 		if _, err := l.virshOn("r1h0", "attach-disk", "db-0", l.localPath("later.raw"), "vdc", "--sourcetype", "file", "--config"); err == nil {

@@ -36,6 +36,8 @@ type flushingGuest struct {
 	image   string
 	flushed [3]int        // the last record of each worker
 	said    func() string // what the guest has reported so far
+
+	neverRuns bool // a domain's new QEMU is frozen as its disk arrives
 }
 
 func newFlushingGuest(t *testing.T, format string) *flushingGuest {
@@ -133,11 +135,28 @@ func (g *flushingGuest) cutDestinationAsTheDiskArrives(vm string) <-chan result 
 	g.awaitLabelOf(g.image, "r0h0", "leaving|spare")
 	signalStores(syscall.SIGSTOP)
 	thaw := time.AfterFunc(5*time.Second, func() { signalStores(syscall.SIGCONT) }) // a late pause needs the store
+	var frozen []int
+	if g.neverRuns {
+		frozen = incomingQEMUs(g.image)
+	}
 	g.awaitLabelOf(g.image, "r1h0", "arrived|live")
+	for _, pid := range frozen {
+		must.Do(g.t, syscall.Kill(pid, syscall.SIGSTOP))
+	}
 	g.ferry("lab", "power", "off", "r1h0")
 	thaw.Reset(0)
 	soon(func() bool { return strings.Contains(g.try("vm", "list", vm).stdout, "in-doubt") })
 	return moved
+}
+
+// incomingQEMUs lists those that libvirt has started to receive the domain with that UUID.
+func incomingQEMUs(uuid string) (pids []int) {
+	for _, dir := range must.Get(filepath.Glob("/proc/[0-9]*")) {
+		if command, _ := os.ReadFile(dir + "/cmdline"); bytes.Contains(command, []byte("\x00-uuid\x00"+uuid)) && bytes.Contains(command, []byte("\x00-incoming\x00")) {
+			pids = append(pids, must.Get(strconv.Atoi(filepath.Base(dir))))
+		}
+	}
+	return pids
 }
 
 func TestAGuestThatDiesAsItArrivesBootsOnlyBesideItsNewDisk(t *testing.T) {

@@ -125,7 +125,12 @@ func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {
 	l.startPaused("r0", "r1")
 	l.expect(3, "undrain r0", "stays cordoned", "ferry cancel slow")
 	l.expect(0, "cap r0 --bandwidth 0", "uncapped")
+	l.expect(2, "extend r0 --by -5m", "--by must be")
+	l.expect(0, "extend r0 --by 2h", "extended until", "job slow")
 	before := l.awaitJob("slow", func(listedJob) bool { return !strings.Contains(l.ferry("vm", "list"), "moving") })
+	if time.Until(before.Due) < 2*time.Hour {
+		t.Errorf("the extended job is due at %v", before.Due)
+	}
 	l.expect(0, "vm policy web --max-slowdown 0.8") // which a VM with an open move refuses
 
 	leader, _ := l.scrapeLeader()

@@ -110,6 +110,9 @@ func TestADomainIsLeftRunningIfItsHostLacksWhatItsNextBootNeeds(t *testing.T) {
 
 	here.sh("ip link delete backup")
 	l.expect(3, reboot, "was left running", "bridge backup")
+	l.expect(0, "cordon r0h0") // bug 1424: the other host lacks the bridge too
+	l.expect(3, reboot, "was left running", "on r1h0", "bridge backup")
+	l.expect(0, "uncordon r0h0")
 	here.sh("ip link add backup type bridge")
 	here.sh(`echo "<serial type='file'><source path='%[1]s/logs/db'/><target port='1'/></serial>" | virsh attach-device db /dev/stdin --config; rmdir %[1]s/logs`, l.shared)
 	l.expect(3, reboot, "was left running", "/logs")

@@ -35,8 +35,8 @@ type claim struct {
 	ended chan struct{} // closed once the request has its result
 }
 
-// Attend returns the rollout once it has ended or stopped. When ctx ends it starts no more commands, but
-// still waits for those that are running, and reports how they ended.
+// Attend returns the rollout once it has ended or stopped. When ctx ends it claims no more racks, but
+// still waits for the commands that are running, and reports how they ended.
 func (a Attendant) Attend(ctx context.Context, rollout *ferryv1.Rollout) (*ferryv1.Rollout, error) {
 	claims := map[string]claim{} // by rack
 	changed := make(chan struct{}, 1)
@@ -135,10 +135,12 @@ func (a Attendant) releaseEnded(ctx context.Context, claims map[string]claim, re
 	return running
 }
 
-// runIfGranted claims a rack, and runs its command if the claim is granted and still holds.
+// runIfGranted claims a rack, and runs its command if the claim is granted and still holds. Everybody
+// sees the command as running from the grant on, so a claim that is under way briefly outlives ctx.
 func (a Attendant) runIfGranted(ctx context.Context, request *ferryv1.ClaimRackRequest) (result, reason string) {
-	asking, cancel := context.WithTimeout(ctx, claimTimeout)
+	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTimeout)
 	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(claimGrace, cancel) })()
 	granted, err := a.API.ClaimRack(asking, request)
 	if err != nil || !a.stillHolds(asking, request) {
 		return ferryv1.CommandSkipped, ""

@@ -26,4 +26,8 @@ const (
 
 	// claimTimeout leaves a busy controller ample time to check a rack. It is a guess.
 	claimTimeout = 2 * time.Minute
+
+	// claimGrace is how long after an interruption a claim may still be granted. It covers the
+	// answer to a claim that the ledger already has. It is a guess.
+	claimGrace = time.Second
 )

@@ -10,7 +10,7 @@ description: |-
   live migration of VMs, with their EVPN routes
   Ferry drains a rack by moving its running VMs to other hosts. This package holds
   the operator's command and the four daemons, and starts none of them.
-suggests: [qemu-system-x86, qemu-utils]
+suggests: [qemu-system-x86, qemu-utils, python3-rbd]
 deb:
   compression: zstd
 scripts:
@@ -27,8 +27,10 @@ contents:
   - {src: "${STAGE}/zsh", dst: /usr/share/zsh/vendor-completions/_ferry, expand: true}
   - {src: "${STAGE}/fish", dst: /usr/share/fish/vendor_completions.d/ferry.fish, expand: true}
   - {src: deploy/alerts.yaml, dst: /usr/share/ferry/alerts.yaml}
+  - {src: deploy/selinux/ferry.cil, dst: /usr/share/ferry/ferry.cil}
   - {src: deploy/dashboard.json, dst: /usr/share/ferry/dashboard.json}
   - {src: deploy/examples/move-hook, dst: /usr/share/ferry/examples/move-hook, file_info: {mode: 0755}}
+  - {src: deploy/examples/plug-openvswitch, dst: /usr/share/ferry/examples/plug-openvswitch, file_info: {mode: 0755}}
   - {src: scenarios/*.yaml, dst: /usr/share/ferry/scenarios/}
   - {src: "${STAGE}/doc", dst: /usr/share/doc/ferry, type: tree, expand: true}
   - {src: LICENSE, dst: /usr/share/doc/ferry/copyright}

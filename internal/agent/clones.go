@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -26,7 +27,7 @@ import (
 // allClonesInterval, since `qemu-img rebase` tells nobody. These are guesses.
 const cloneInterval, allClonesInterval = time.Second, 5 * time.Minute
 
-// A clone is a VM that has read-only images, as they were when they could last be read.
+// A clone has a VM's images, as they were when they could last be read. It may have no bases.
 type clone struct {
 	Disks []string `json:"disks"`
 	Bases []string `json:"bases"`
@@ -60,6 +61,14 @@ func (l *cloneList) findStalled(shares disk.Shares, base, but string) string {
 	return ""
 }
 
+// checkHasRead fails if a VM's image, whose share has stalled, has never shown which bases it has.
+func (l *cloneList) checkHasRead(vm, image string) error {
+	if c := (*l.byVM.Load())[vm]; slices.Contains(c.Disks, image) || slices.Contains(c.Bases, image) {
+		return nil
+	}
+	return fmt.Errorf("%s may be a linked clone of it, and the share of %s has not answered since Ferry learned of that image; repair the share, or remove %[1]s from this host", vm, image)
+}
+
 // update takes an entry for each VM of the host. It is empty for a VM that has not been read.
 func (l *cloneList) update(read map[string]clone, shares disk.Shares) error {
 	old, next := *l.byVM.Load(), map[string]clone{}
@@ -67,7 +76,7 @@ func (l *cloneList) update(read map[string]clone, shares disk.Shares) error {
 		if c.Disks == nil || old[vm].stalls(shares) {
 			c = old[vm]
 		}
-		if c.Bases != nil {
+		if c.Disks != nil || c.Bases != nil {
 			next[vm] = c
 		}
 	}
@@ -128,7 +137,7 @@ func (w *diskWriters) listClones(ctx context.Context, seen, now cloneLook) error
 		read[name] = c
 	}
 	for name, image := range fleet.InOrder(now.guests) {
-		if read[name] = (clone{}); seen.guests[name] != image {
+		if read[name] = (clone{}); seen.guests[name] != image && !shares.Stalls(image) {
 			read[name] = clone{[]string{image}, shares.BasesOf(w.dirs, image)}
 		}
 	}

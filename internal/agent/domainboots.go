@@ -31,21 +31,27 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	if err != nil {
 		return reply[agentv1.ShowDefinitionResponse](nil, err)
 	}
+	includes, err := a.intents.carriedOut(ctx, record.VM.Domain.UUID)
+	if err != nil {
+		return reply[agentv1.ShowDefinitionResponse](nil, err)
+	}
 	if req.Msg.Outline {
 		p, about, err := a.domains.Outline(ctx, record.VM.Spec)
 		if err != nil {
 			return reply[agentv1.ShowDefinitionResponse](nil, err)
 		}
+		p.Includes = includes
 		return reply(&agentv1.ShowDefinitionResponse{Definition: packDefinition(p, about), StorageHasStalled: about.Stalled}, nil)
-	}
-	includes, err := a.intents.carriedOut(ctx, record.VM.Domain.UUID)
-	if err != nil {
-		return reply[agentv1.ShowDefinitionResponse](nil, err)
 	}
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
 	includes.Version = version
 	p.Includes, p.Gap = includes, a.domains.Daemon.Gap()
 	answer := &agentv1.ShowDefinitionResponse{Version: version}
+	if disks := req.Msg.OfferedDisks; disks != "" { // after the description, which gives a record to a domain that has none
+		if err := a.domains.Recorder().CheckStartElsewhere(libvirt.Marker{Name: record.VM.Name, UUID: record.VM.Domain.UUID}, disks); err != nil {
+			answer.StaleImage = err.Error()
+		}
+	}
 	if req.Msg.ToRestart {
 		if err := a.checkRestartable(ctx, record.VM); err != nil {
 			answer.ObstacleToRestart = err.Error()
@@ -101,8 +107,42 @@ func (a *api) NoteDefinitionSaved(_ context.Context, req *connect.Request[agentv
 }
 
 func (a *api) ConfirmDomain(ctx context.Context, req *connect.Request[agentv1.ConfirmDomainRequest]) (*connect.Response[agentv1.ConfirmDomainResponse], error) {
-	err := a.vms.ConfirmDomain(ctx, req.Msg.Vm, func() error { return a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term) })
+	checkTerm := func() error { return a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term) }
+	if req.Msg.Start == "" {
+		return reply(&agentv1.ConfirmDomainResponse{}, a.vms.ConfirmDomain(ctx, req.Msg.Vm, checkTerm))
+	}
+	err := checkTerm()
+	if err == nil {
+		err = a.domains.Daemon.Door().AnswerStart(req.Msg.Start, func(start libvirt.StartByHand) libvirt.StartAnswer {
+			refusal, stale := req.Msg.Refusal, req.Msg.StaleImage
+			if len(req.Msg.Saved) > 0 {
+				var err error
+				if stale, err = a.domains.JudgeStartBySaved(ctx, start, req.Msg.Saved); err != nil {
+					refusal = err.Error()
+				}
+			}
+			return libvirt.StartAnswer{Allowed: refusal == "" && stale == "", Refusal: refusal, StaleImage: stale}
+		})
+	}
 	return reply(&agentv1.ConfirmDomainResponse{}, err)
+}
+
+// roomForDisks keeps the status under its limit however many starts wait. The others get their turn as those are answered.
+const roomForDisks = 2 * libvirt.MaxDisksBytes
+
+func (a *api) startsByHand() (starts []*agentv1.StartByHand) {
+	if _, isReal := a.kernel.(realKernel); !isReal {
+		return nil // the machine's door is not this host's
+	}
+	door, room := a.domains.Daemon.Door(), roomForDisks
+	for _, start := range door.Starts() {
+		listed := &agentv1.StartByHand{Name: start.Name, Uuid: start.UUID, Token: start.Token, Allowed: door.AnswerTo(start.Token).Allowed}
+		if !listed.Allowed && len(start.Disks) <= room {
+			listed.Disks, room = start.Disks, room-len(start.Disks)
+		}
+		starts = append(starts, listed)
+	}
+	return starts
 }
 
 func (a *api) addAdoptedDomains(status *agentv1.StatusResponse) {

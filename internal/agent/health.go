@@ -46,7 +46,7 @@ func (a *api) MeasurePath(ctx context.Context, req *connect.Request[agentv1.Meas
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	conn, err := stream.Dial(ctx, a.identity, fleet.Host{Name: req.Msg.To, Addr: addr}, stream.Hello{Purpose: stream.Probe})
+	conn, err := a.dialer.Dial(ctx, fleet.Host{Name: req.Msg.To, Addr: addr}, stream.Hello{Purpose: stream.Probe})
 	if err != nil {
 		return reply[agentv1.MeasurePathResponse](nil, err)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -13,9 +12,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
-
-// startCheckTimeout is how long `virsh start` waits for a store that is down. It is a guess.
-const startCheckTimeout = time.Second
 
 // A doorLedger is the door's way to the ledger. See door.Agent.
 type doorLedger struct {
@@ -69,30 +65,11 @@ func (w doorLedger) AwaitOwner(ctx context.Context, d libvirt.Marker) (other str
 	return "", ctx.Err()
 }
 
-func (w doorLedger) FindRunner(ctx context.Context, d libvirt.Marker) (other string, err error) {
-	for ok := true; ok; ok = wait.For(ctx, arrivalInterval) {
-		runner, err := w.runnerOf(ctx, d)
-		if err != nil {
-			break // the last answer stands
-		}
-		if other = runner; other == "" {
-			break
-		}
-	}
-	return other, nil
-}
-
-// runnerOf is empty unless the ledger has the domain running on another host, which is not down.
-// libvirt's hook sees to the two hosts of a move.
-func (w doorLedger) runnerOf(ctx context.Context, d libvirt.Marker) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, startCheckTimeout)
-	defer cancel()
+// FindOwner passes over the two hosts of a move, which the hook sees to.
+func (w doorLedger) FindOwner(ctx context.Context, d libvirt.Marker) (other string, err error) {
 	record, err := w.store.VM(ctx, d.Name)
 	vm := record.VM
-	if err != nil || vm.Domain.UUID != d.UUID || vm.Stopped || vm.Host == w.self || vm.Move.UnderWay() && vm.Move.To == w.self {
-		return "", err
-	}
-	if host, err := w.store.Host(ctx, vm.Host); err != nil || host.Down {
+	if err != nil || vm.Domain.UUID != d.UUID || vm.Host == w.self || vm.Move.UnderWay() && vm.Move.To == w.self {
 		return "", err
 	}
 	return vm.Host, nil

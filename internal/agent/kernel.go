@@ -32,6 +32,7 @@ type Kernel interface {
 type Platform struct {
 	OpenKernel  func(endpoint.Config) (Kernel, *endpoint.Endpoint, error)
 	Accelerator fleet.Accelerator
+	DomainsOnly bool // see fleet.Host
 
 	// The rest are nil on a real host. Modelled hosts share a network stack, so each must
 	// connect from its own address, and no probe could measure their paths.

@@ -65,8 +65,10 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 		label, err = a.disks.Show(set)
 	}
 	answer := &agentv1.ShowDisksResponse{Label: agentv1.DiskLabelOf(label)}
-	if label.MayDelete() {
-		if flags, known := a.domains.LastAutostart(record.VM.Spec, label.Move); known {
+	if label.MayDelete() && err == nil {
+		var flags libvirt.Autostart
+		var known bool
+		if flags, known, err = a.domains.LastAutostart(record.VM.Spec, label.Move); known {
 			answer.Autostart, _ = json.Marshal(flags) // of plain fields, so it cannot fail
 		}
 	}
@@ -173,6 +175,9 @@ func (a *api) expectStopped(ctx context.Context, vm fleet.VM, offer *agentv1.Acc
 		return set, nil, fmt.Errorf("the ledger does not give those disks of %s to %s", vm.Name, vm.Host)
 	}
 	set = localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files, Dirs: offered.Dirs}
+	if set.Places, err = a.files().placesOf(ctx, vm.Spec); err != nil {
+		return set, nil, err
+	}
 	if vm.Hypervisor == fleet.Libvirt {
 		set.OnLive, admit, err = a.expectDomain(ctx, vm, offer.Label.GetMove(), offered)
 	} else {
@@ -237,6 +242,13 @@ func (a *api) SendDisks(ctx context.Context, req *connect.Request[agentv1.SendDi
 	if !found {
 		return nil, a.notHere("offer of those disks")
 	}
+	record, err := a.records.Read(ctx, set.VM)
+	if err == nil {
+		set.Places, err = a.files().placesOf(ctx, record.VM.Spec)
+	}
+	if err != nil {
+		return reply[agentv1.SendDisksResponse](nil, err)
+	}
 	label, sent, err := a.disks.Send(ctx, set, localdisk.Order{Move: req.Msg.Move, To: to, Rate: fleet.Rate(req.Msg.Rate)})
 	return reply(&agentv1.SendDisksResponse{Label: agentv1.DiskLabelOf(label), Sent: int64(sent)}, err)
 }
@@ -281,8 +293,12 @@ func withAutostart(flags []byte) func(json.RawMessage) (json.RawMessage, error) 
 }
 
 func (a *api) ListDisks(ctx context.Context, req *connect.Request[agentv1.ListDisksRequest]) (*connect.Response[agentv1.ListDisksResponse], error) {
+	places, err := a.files().placesOfAllDomains(ctx)
+	if err != nil {
+		return reply[agentv1.ListDisksResponse](nil, err)
+	}
 	select {
-	case found := <-searches.DoChan(a.self, func() (any, error) { return a.disks.Search(req.Msg.Dirs), nil }):
+	case found := <-searches.DoChan(a.self, func() (any, error) { return a.disks.Search(req.Msg.Dirs, places...), nil }):
 		return reply(&agentv1.ListDisksResponse{Disks: listDisks(found.Val.([]localdisk.Labelled), func(l localdisk.Labelled) bool { return l.Label.MayBeTrue() })}, nil)
 	case <-ctx.Done():
 		return nil, ctx.Err()

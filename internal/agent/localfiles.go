@@ -98,11 +98,14 @@ func checkHardMount(vm fleet.Spec) error {
 }
 
 // expectRunning is the localdisk.Expect of a VM whose move is open.
-func (l localFiles) expectRunning(vm fleet.VM, offered *localdisk.Set) (localdisk.Admit, error) {
+func (l localFiles) expectRunning(ctx context.Context, vm fleet.VM, offered *localdisk.Set) (_ localdisk.Admit, err error) {
 	switch {
 	case offered.ID == "" || offered.ID != vm.DisksID():
 		return nil, fmt.Errorf("%s has offered other disks than those of %s", vm.Host, vm.Name)
 	case vm.Hypervisor == fleet.Libvirt:
+		if offered.Places, err = l.placesOf(ctx, vm.Spec); err != nil {
+			return nil, err
+		}
 		return expectRunningDomain(vm, offered)
 	}
 	offered.OnLive = nil
@@ -203,7 +206,7 @@ func (a *api) admitGuest(ctx context.Context, vm fleet.VM, needs []byte) error {
 		}
 		return err
 	}
-	admit, err := a.files().expectRunning(vm, &offered)
+	admit, err := a.files().expectRunning(ctx, vm, &offered)
 	if err != nil || admit == nil {
 		return cmp.Or(err, keeper.Admit(vm.Spec, a.guestDirs))
 	}
@@ -226,7 +229,12 @@ func (a *api) admitFilesOfDomain(ctx context.Context, reception *libvirt.Recepti
 		}
 	}
 	reception.Coming = append(reception.Coming, a.disks.OutdatedBases(offered)...)
-	return a.admitFiles(ctx, offered)
+	offered.Places = placesIn(reception.Rules)
+	err := a.admitFiles(ctx, offered)
+	if outside, is := errors.AsType[localdisk.OutsideError](err); is {
+		return reception.Rules.RefuseCopy(outside.Path, outside.ReadOnly, err)
+	}
+	return err
 }
 
 // admitFiles says, for a dry run, why the host could not take a set.

@@ -49,7 +49,7 @@ func TestAGuestsLocalDiskPassesForSharedOnlyWithItsSourcesLabel(t *testing.T) {
 		offered := files.ofRunningGuest(vm.Spec, hypervisor.DiskStatus{MayBeCopied: true})
 		isShared := offered.Beside == label
 		offered.Beside = label
-		if admit := must.Get(files.expectRunning(vm, &offered)); (admit == nil) != isShared {
+		if admit := must.Get(files.expectRunning(t.Context(), vm, &offered)); (admit == nil) != isShared {
 			t.Errorf("that a disk with the label %+v is copied is %v", label, admit != nil)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"slices"
 
@@ -24,6 +25,7 @@ import (
 // privileges of its own, so tests put two of them together.
 type mover struct {
 	self     string
+	dialer   stream.Dialer
 	vms      *localvm.Host
 	disks    *localdisk.Host
 	writers  *diskWriters
@@ -41,16 +43,14 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	host.LabelDisks = func(id string, action handover.Action, move string) error { return m.disks.Before(id, action, move) }
 	host.CopiedFiles = func(id, move string) []libvirt.LocalFile { return forLibvirt(m.disks.Incoming(id, move)) }
 	m.vms = localvm.NewHost(ctx, host)
-	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
-		return stream.DialVia(ctx, dial, id, to, hello)
-	}
+	m.dialer = stream.Dialer{Self: host.Self, Identity: id, FindHost: host.Records.Host, Via: dial}
 	m.writers = &diskWriters{self: m.self, records: host.Records, domains: host.Domains, dirs: files.dirs, kept: m.vms.KeptVMs, clones: openCloneList(host.DisksDir)}
 	if host.Modelled == nil && host.DisksDir != "" {
 		go m.writers.keepListingClones(ctx, host.Log)
 	}
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
-		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
+		Dial: m.dialer.Dial, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
 		CheckWriters: func(set localdisk.Set) error { return m.writers.check(ctx, set, 0) },
 		CheckSpare:   func(set localdisk.Set) error { return m.writers.checkSpare(ctx, set, 0) },
 		CheckUnused:  func(set localdisk.Set, path string) error { return m.writers.checkUnused(ctx, set, path) },
@@ -65,11 +65,33 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,
 		ReadRecord: host.Records.Read, NotesDir: string(host.Keepers.StopNotes),
 		LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
-		Dial: dialHost, Disks: m.disks, LocalFiles: files.ofRunning,
+		Dial: m.dialer.Dial, Disks: m.disks, LocalFiles: files.ofRunning,
 	})
 	m.sender.TellOfEarlierDamage(host.Log)
-	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, Disks: m.disks, ExpectFiles: files.expectRunning, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
+	expectFiles := func(vm fleet.VM, set *localdisk.Set) (localdisk.Admit, error) {
+		return files.expectRunning(ctx, vm, set)
+	}
+	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, Disks: m.disks, ExpectFiles: expectFiles, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
 	return m, m.vms.Adopt(m.adoptMove)
+}
+
+// serve takes moves at the listener, and on the host's network for moves, until ctx ends.
+func (m *mover) serve(ctx context.Context, main net.Listener, node *daemon.Node) error {
+	go m.receiver.Serve(main)
+	network := m.dialer.Self.MoveNetwork
+	if !network.Exists() {
+		return nil
+	}
+	second, err := stream.Listen(ctx, network)
+	if err != nil {
+		return err
+	}
+	if err := stream.CheckAssigned(network); err != nil {
+		node.Log.Error("the network for moves is down", "error", err)
+	}
+	node.Check(func() error { return stream.CheckAssigned(network) })
+	go m.receiver.Serve(second)
+	return nil
 }
 
 func (m *mover) gateOf(name string) fleet.Gate {

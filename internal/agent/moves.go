@@ -72,6 +72,7 @@ func describeProgress(now source.Progress) *agentv1.Progress {
 	p := &agentv1.Progress{
 		Stage: agentv1.StageOf(now.Stage), Bursting: now.Bursting, AtDrive: now.AtDrive, AtMemory: now.AtMemory, Round: int32(now.Round),
 		Sent: int64(now.Sent), SentAhead: int64(now.Ahead.Sent), Left: int64(now.Left), Rate: float64(now.Rate),
+		Filled: int64(now.Filled), LeftOnDisk: int64(now.LeftOnDisk), ReadLatencyNs: int64(min(now.ReadLatency, time.Hour)),
 	}
 	if now.Report != nil {
 		p.Sent, p.Left = int64(now.Report.Sent), 0

@@ -36,7 +36,7 @@ func (a *api) TryPaths(ctx context.Context, req *connect.Request[agentv1.TryPath
 }
 
 func (a *api) tryPathsTo(ctx context.Context, to fleet.Host) error {
-	conn, err := stream.Dial(ctx, a.identity, to, stream.Hello{Purpose: stream.Probe})
+	conn, err := a.dialer.Dial(ctx, to, stream.Hello{Purpose: stream.Probe})
 	if err != nil {
 		return fmt.Errorf("connect to TCP port %d: %w", fleet.CopyPort, err)
 	}

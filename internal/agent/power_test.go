@@ -283,6 +283,7 @@ func TestAGuestThatShutsDownBesideAFullDiskIsNotLost(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
+	must.Get(os.Stat(filepath.Join(r.a.disk(), "0.blank"))) // which is the first resort
 	r.await("the disk to be full", func() bool { return os.RemoveAll(r.a.disk()) == nil && os.WriteFile(r.a.disk(), nil, 0o600) == nil })
 	must.Do(t, r.a.copy().Keeper().ShutDown(time.Hour))
 	r.awaitStopped()

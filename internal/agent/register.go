@@ -78,8 +78,13 @@ func awaitNeedToRegister(ctx context.Context, store *ledger.Client, self fleet.H
 		if cancel(); err == nil || ctx.Err() != nil {
 			return next, err
 		}
-		if record, err := store.Host(ctx, self.Name); err == nil && recorded != "" && record.Addr == self.Addr && (record.Memory > self.Memory || record.Link > self.Link) {
+		if record, err := store.Host(ctx, self.Name); err == nil && recorded != "" && record.Addr == self.Addr && misdescribes(record, self) {
 			return recorded, nil
 		}
 	}
+}
+
+// misdescribes reports whether a host's record offers more than the host has, or sends moves to another address.
+func misdescribes(record, self fleet.Host) bool {
+	return record.Memory > self.Memory || record.Link > self.Link || record.MoveNetwork != self.MoveNetwork
 }

@@ -31,6 +31,8 @@ type diskWriters struct {
 	kept    func() []fleet.VM
 	clones  *cloneList
 
+	overlays disk.OverlayFinder
+
 	mu       sync.Mutex
 	listed   []libvirt.Use
 	listedAt time.Time
@@ -133,7 +135,25 @@ func (w *diskWriters) findReader(_ context.Context, path string, own localdisk.S
 	if clone := w.clones.findStalled(shares, path, own.VM); clone != "" || err != nil {
 		return clone, err
 	}
-	return shares.FindOverlay(append(slices.Clone(w.dirs), libvirt.ImagesDir), path), nil
+	if err := w.checkNoImageIsUnread(shares, own, domains); err != nil {
+		return "", err
+	}
+	return w.overlays.Find(shares, append(slices.Clone(w.dirs), libvirt.ImagesDir), path)
+}
+
+// checkNoImageIsUnread fails if another VM has a qcow2 image whose header this host has never been able to read.
+func (w *diskWriters) checkNoImageIsUnread(shares disk.Shares, own localdisk.Set, domains []libvirt.Use) (err error) {
+	for _, d := range domains {
+		if d.UUID != own.ID && d.Unread != "" {
+			err = cmp.Or(err, w.clones.checkHasRead(d.Name, d.Unread))
+		}
+	}
+	for _, vm := range w.kept() {
+		if vm.Name != own.VM && disk.IsQcow2(vm.Guest.Disk) && shares.Stalls(vm.Guest.Disk) {
+			err = cmp.Or(err, w.clones.checkHasRead(vm.Name, vm.Guest.Disk))
+		}
+	}
+	return err
 }
 
 // domainsSince gives up on a listing that stalls, which then holds up no later one.

@@ -24,8 +24,8 @@ func vmAdoptCommand() *cobra.Command {
 libvirt stays the owner of each domain's definition and life: use virsh to stop, start or edit it.
 
 An interface that --join names leaves its bridge, and joins a tenant's network with the MAC and
-the address that it has. It then loses no packet in a move. Any other interface stays on your
-own network, where a move loses the packets of its pause.
+the address that it has. Any other interface stays on your own network. Either way its packets
+follow it in a move, unless it has no TAP, as with macvtap or vhost-user.
 
 Repeating the command is safe. Repeat it after you have moved a domain with virsh.`,
 		Example: `  ferry vm adopt --all --at r0
@@ -85,7 +85,7 @@ func adoptCommand(vm *ferryv1.VM) []string {
 	}
 	first := &ferryv1.Attachment{Tenant: s.Tenant, Mac: s.Mac, Ip: s.Ip, Ip6: s.Ip6}
 	for _, a := range append([]*ferryv1.Attachment{first}, s.GetLibvirt().More...) {
-		if a.Tenant != "" {
+		if a.Ip != "" {
 			words = append(words, "--join="+a.Mac+"="+a.Tenant, "--ip="+a.Mac+"="+strings.TrimSuffix(a.Ip+","+a.Ip6, ","))
 		}
 	}
@@ -104,7 +104,8 @@ func vmReleaseCommand() *cobra.Command {
 		Use:   "release VM|GROUP...",
 		Short: "Give adopted domains back to libvirt alone, and leave them running",
 		Long: `Release undoes "ferry vm adopt". The domains run on where they are now, and their interfaces
-go back into the bridges that their definitions name. Ferry forgets their names and addresses.`,
+go back into the bridges that their definitions name. Ferry forgets their names and addresses.
+An agent with --adopt-all has a released domain adopted again when it next starts.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"github.com/spf13/cobra"
 
@@ -16,12 +17,13 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/notes"
 )
 
 func init() { verbs = append(verbs, agentCommand) }
 
 func agentCommand() *cobra.Command {
-	config := agent.Config{Link: 10 * fleet.Gbit}
+	config := agent.Config{Link: 10 * fleet.Gbit, Notes: notes.Settings{ScanRate: notes.DefaultScanRate}}
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run a host's agent, which starts the host's VMs and migrates them",
@@ -31,6 +33,10 @@ func agentCommand() *cobra.Command {
 	flags.Var(sizeValue(&config.Memory), "memory", "how much of the host's memory VMs may use")
 	flags.IntVar(&config.VCPUs, "vcpus", 0, "how many vCPUs the host's guests may have in all (default: 16 for each of its CPUs)")
 	flags.Var(rateValue(&config.Link), "link", "the rate of the host's link")
+	// --move-addr and --move-link keep the copies off the tenants' link, and give them a whole link. They are unset because
+	// a host cannot tell which of its links is meant for that. Set them if it has one. See journal/move-network.md.
+	flags.TextVar(&config.MoveNetwork.Addr, "move-addr", netip.Addr{}, "the host's IPv4 `address` on a network that carries only the memory and disks of moves")
+	flags.Var(rateValue(&config.MoveNetwork.Link), "move-link", "the rate of the host's link to that network")
 	// --uplink lets plans and estimates count the rack's uplink. It is unset because a host cannot find that rate out.
 	// Set it if the rack's hosts together can send more than the uplink carries. The gain was not measured by itself.
 	// See journal/schedule.md.
@@ -41,13 +47,22 @@ func agentCommand() *cobra.Command {
 	flags.Var(rateValue(&config.PodUplink), "pod-uplink", "the rate between the pod and all other racks, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
 	flags.Float64Var(&config.CompressionCores, "compression-cores", compress.DefaultCores, "how many `cores` the moves from this host may spend on compressing memory; 0 turns compression off")
+	// --disk-notes on-demand spares each disk request 1.4 µs or more until a drain is planned. It is not the default because the disks
+	// must then be scanned, which takes hours. Choose it for guests that make over 100,000 requests a second. See journal/notes.md.
+	flags.StringVar((*string)(&config.Notes.When), "disk-notes", string(notes.Always), "`when` to note which pages hold blocks of a VM's disks, so that a move need not send them: always, on-demand or never")
+	flags.Var(rateValue(&config.Notes.ScanRate), "disk-scan-rate", "how fast the host may read the disks of VMs that filled their caches before that began")
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")
 	flags.StringSliceVar((*[]string)(&config.GuestDirs), "guest-dirs", guestfile.Default, "the only `directories` from which guests' disks, kernels and initrds are opened")
 	flags.StringVar((*string)(&config.Libvirt), "libvirt", string(libvirt.DefaultDaemon), "the `socket` of the libvirt daemon whose domains may be adopted; empty to leave libvirt alone")
 	// --domains-may-use lets more kinds of domain arrive. It is empty because a source that has been broken into could
-	// use whatever it lists. List a part when a dry run refuses a domain for it, and you trust every host with it. The
+	// use whatever it lists. Set it only for what no other host should allow; `ferry allow` is for the rest. The
 	// gain was not measured. See journal/bugs/bug-22-definitions-from-sources.md.
-	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "more `parts` that a domain from another host may have: directories, storage such as rbd://host:port/pool, secret:UUID, or elements of its XML such as devices/filesystem")
+	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "`entries` that this host adds to those of \"ferry allow\", for what a domain from another host may use")
+	// --adopt-all spares an operator `ferry vm adopt` and `ferry vm release`. It is off so that no domain is adopted by
+	// accident. Turn it on if a manager creates and deletes the host's domains. It gains no speed. See journal/adopt-all.md.
+	flags.BoolVar(&config.AdoptAll.On, "adopt-all", false, "adopt each domain that starts on this host, and release each that is deleted")
+	flags.StringVar((*string)(&config.AdoptAll.TenantFrom), "tenant-from", string(libvirt.NovaProject), "with --adopt-all: the `element` of a domain's metadata that names its tenant, or ELEMENT@ATTRIBUTE")
+	flags.DurationVar(&config.AdoptAll.MaxSilence, "adopt-max-silence", 0, "with --adopt-all: the max_silence that each domain gets (default: that of \"ferry vm adopt\")")
 	// --move-hook lets domains move under another manager. It is unset because only the site can write one. Set it if
 	// a destination must be readied for a domain, or anything else records domains' hosts. It gains no speed. See
 	// journal/move-hook.md.
@@ -75,10 +90,18 @@ func agentCommand() *cobra.Command {
 			return badInput(config.GuestDirs.Check())
 		case config.Libvirt.Check() != nil:
 			return badInput(config.Libvirt.Check())
+		case config.Notes.Check() != nil:
+			return badInput(config.Notes.Check())
+		case config.AdoptAll.Check() != nil:
+			return badInput(config.AdoptAll.Check())
+		case config.AdoptAll.On && config.Libvirt == "":
+			return badInput(errors.New("--adopt-all needs libvirt, and --libvirt is empty; leave one of the two out"))
 		case config.MoveHook.Check() != nil:
 			return badInput(config.MoveHook.Check())
 		case config.PinnedCPUs.Check() != nil:
 			return badInput(config.PinnedCPUs.Check())
+		case config.MoveNetwork.Check(node.Addr) != nil:
+			return badInput(config.MoveNetwork.Check(node.Addr))
 		case config.VCPUs < 0:
 			return badInput(fmt.Errorf("--vcpus is %d; give a positive number, or leave it out", config.VCPUs))
 		case !(config.CompressionCores >= 0 && config.CompressionCores <= 1024):

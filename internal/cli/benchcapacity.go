@@ -66,7 +66,15 @@ func capacityTables() [][]capacityColumn {
 		change(&rack)
 		return capacityColumn{heading, rack}
 	}
-	return [][]capacityColumn{unprepared, scheduled, {
+	read := func(name string, onDisk float64, storage fleet.Rate) capacityColumn {
+		rack := unprepared[1].rack
+		rack.OnDisk, rack.Storage = onDisk, storage
+		return capacityColumn{name + ", " + storage.Bits(), rack}
+	}
+	return [][]capacityColumn{unprepared, {
+		read("this mix", 0, 50*fleet.Gbit), read("this mix", 0, 100*fleet.Gbit), read("this mix", 0, 200*fleet.Gbit),
+		read("60% on disk", 0.6, 100*fleet.Gbit), read("60% on disk", 0.6, 200*fleet.Gbit), read("60% on disk", 0.6, 400*fleet.Gbit),
+	}, scheduled, {
 		varied("no sweep", func(r *capacity.Rack) { r.Scheduled = false }),
 		varied("copies a day old", func(r *capacity.Rack) { r.CopyAge = 24 * time.Hour }),
 		varied("one core a host", func(r *capacity.Rack) { r.Cores = 1 }),
@@ -78,7 +86,7 @@ func capacityTables() [][]capacityColumn {
 
 // planCapacity fills in a table, with a row for each mean size of VM.
 func planCapacity(ctx context.Context, columns []capacityColumn) (rows [][]capacity.Drain, err error) {
-	for _, mean := range []fleet.Bytes{4e9, 8e9, 16e9, 24e9, 32e9, 48e9, 64e9} {
+	for _, mean := range []fleet.Bytes{8e9, 16e9, 32e9, 64e9} {
 		var row []capacity.Drain
 		for _, column := range columns {
 			if err := ctx.Err(); err != nil {

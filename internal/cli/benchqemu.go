@@ -41,13 +41,24 @@ With no case it runs them all, which takes root, 24 cores, 12GiB and an hour.`,
 		Args:      cobra.OnlyValidArgs,
 	}
 	runs := cmd.Flags().Int("runs", 3, "how many times each contender runs each case")
+	runTrials := trialFlags(cmd, qemubench.Table)
+	cmd.RunE = func(_ *cobra.Command, chosen []string) error {
+		cases := slices.DeleteFunc(slices.Clone(qemubench.Cases), func(c qemubench.Case) bool { return len(chosen) > 0 && !slices.Contains(chosen, c.Name) })
+		return runTrials(cases, *runs)
+	}
+	return cmd
+}
+
+// trialFlags adds the flags that the comparisons with QEMU share. The function that it returns has
+// the contenders take turns at the cases, and prints the table.
+func trialFlags(cmd *cobra.Command, table func([]qemubench.Result) string) func(cases []qemubench.Case, runs int) error {
 	limit := cmd.Flags().Duration("limit", time.Minute, "when to give up on moves that have not ended")
 	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print each run as a line of JSON")
 	only := new(regexp.Regexp)
 	cmd.Flags().TextVar(only, "only", regexp.MustCompile(""), "only the contenders whose names match this `pattern`")
 
-	cmd.RunE = func(cmd *cobra.Command, chosen []string) error {
+	return func(cases []qemubench.Case, runs int) error {
 		if err := linux.Check(); err != nil {
 			return badInput(err)
 		}
@@ -56,24 +67,21 @@ With no case it runs them all, which takes root, 24 cores, 12GiB and an hour.`,
 			return err
 		}
 		var trials []qemubench.Trial
-		for _, c := range slices.Repeat(qemubench.Cases, max(*runs, 0)) {
-			if len(chosen) == 0 || slices.Contains(chosen, c.Name) {
-				trials = append(trials, c.Trials(newSeed(), *limit, dir)...)
-			}
+		for _, c := range slices.Repeat(cases, max(runs, 0)) {
+			trials = append(trials, c.Trials(newSeed(), *limit, dir)...)
 		}
 		trials = slices.DeleteFunc(trials, func(t qemubench.Trial) bool { return !only.MatchString(t.Contender()) })
 		if err := libvirtd.Check(); err != nil && slices.ContainsFunc(trials, func(t qemubench.Trial) bool { return t.Libvirt }) {
 			return badInput(fmt.Errorf("%w\n  try: or leave libvirt out, with --only '^ferry$|^qemu'", err))
 		}
-		if err := compare(cmd, trials, *asJSON); err != nil {
+		if err := compare(cmd, trials, *asJSON, table); err != nil {
 			return labExit(err) // its logs stay
 		}
 		return os.RemoveAll(dir)
 	}
-	return cmd
 }
 
-func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
+func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool, table func([]qemubench.Result) string) error {
 	var results []qemubench.Result
 	for i, trial := range trials {
 		cmd.PrintErrf("%d of %d: %s, %s: ", i+1, len(trials), trial.Case.Name, trial.Contender())
@@ -90,7 +98,7 @@ func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
 		}
 	}
 	if !asJSON {
-		fmt.Fprint(cmd.OutOrStdout(), qemubench.Table(results))
+		fmt.Fprint(cmd.OutOrStdout(), table(results))
 	}
 	return nil
 }

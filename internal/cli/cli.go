@@ -43,8 +43,8 @@ var verbs []func() *cobra.Command
 // chapters sorts the verbs for --help and for the reference.
 var chapters = []struct{ title, verbs string }{
 	{"Maintenance", "drain undrain rollout status move cordon uncordon"},
-	{"A drain or move under way", "attach pause resume cap cancel"},
-	{"The fleet", "vm host network events history explain page recover audit"},
+	{"A drain or move under way", "attach pause resume cap extend cancel"},
+	{"The fleet", "vm host network allow storage events history explain page recover audit"},
 	{"Installing", "init token join renew reissue revoke authority doctor trial version"},
 	{"Daemons", "agent controller reflector store"},
 	{"Rehearsing and measuring", "demo lab bench"},

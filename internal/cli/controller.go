@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/controller"
+	"github.com/tallowmere/ferry/internal/controller/autofence"
 	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -48,6 +50,12 @@ func controllerCommand() *cobra.Command {
 	// knows the hosts' power switches. Turn it on wherever hosts have BMCs or switched outlets. See journal/fencing.md.
 	fenceProgram := cmd.Flags().String("fence", "", "a standard fence agent `program`, such as fence_ipmilan, which cuts hosts' power and checks each --fenced")
 	fenceOptions := cmd.Flags().String("fence-options", "", "a YAML `file` that tells the fence agent how to reach each host's power switch")
+	fenceAfter := cmd.Flags().Duration("fence-after", autofence.DefaultAfter, "how long a host that holds up a drain or a rollout must be out of reach, before it is fenced and evacuated")
+	fenceAtMost := cmd.Flags().Int("fence-at-most", -1, fmt.Sprintf("how many hosts drains and rollouts may fence; -1 for %d, and a rack's worth more that are off already", autofence.DefaultCuts))
+	// --fence-one-link lets Ferry switch off a hung host whose domains are on the operator's own networks. It is off
+	// because Ferry cannot probe those, and would end domains that still serve. Turn it on if every host has all its
+	// networks on one link or bond. See journal/unattended-fencing.md.
+	fenceOneLink := cmd.Flags().Bool("fence-one-link", false, "every host's own networks use the link of its address, so a host that nobody reaches serves nobody")
 
 	return asDaemon(cmd, pki.Controller, func(ctx context.Context, node *daemon.Node) error {
 		if len(reflectors) == 0 {
@@ -69,6 +77,12 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
+		if *fenceAfter < confirm.UnheardFor {
+			return badInput(fmt.Errorf("--fence-after must be at least %v, or a link that flaps would cost a host its VMs", confirm.UnheardFor))
+		}
+		if *fenceAtMost < -1 {
+			return badInput(errors.New("--fence-at-most must be a number of hosts, 0 for none, or -1 for the default"))
+		}
 		var store *ledger.Client
 		gate := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
 			return store.Read(ctx, keys...)
@@ -80,7 +94,10 @@ func controllerCommand() *cobra.Command {
 		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.UseFormerAuthorities(former)
 		c.Webhooks = webhooks
-		c.FenceAgent = fenceAgent
+		c.FenceAgent, c.AutoFence = fenceAgent, autofence.Settings{After: *fenceAfter, OneLink: *fenceOneLink}
+		if *fenceAtMost >= 0 {
+			c.AutoFence.AtMost = fenceAtMost
+		}
 		c.Reflectors = reflectors
 		c.Connects, c.Probes = controller.AgentConnects, controller.ProbeKernels
 		priority.SetLowLatency()
@@ -113,7 +130,7 @@ func controllerCommand() *cobra.Command {
 }
 
 // loadFenceAgent returns nil if the operator has named none.
-func loadFenceAgent(program, optionsFile string) (*fencing.Agent, error) {
+func loadFenceAgent(program, optionsFile string) (fencing.Switches, error) {
 	switch {
 	case program != "":
 		return fencing.New(program, optionsFile)

@@ -132,3 +132,20 @@ func TestNoDomainThatRunsTheStoreIsAdopted(t *testing.T) {
 	r.expect(1, "vm adopt control db --at r0h0", "a member of Ferry's store")
 	r.wantBoots("db@r0h0")
 }
+
+// Bug 1882. The old copy outlasts the first check.
+func TestADrainWaitsForTheRedirectOfADomainThatHasLeft(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.definitions.Store("db", &agentv1.Domain{Name: "db", Uuid: firstUUID, Memory: int64(64 * fleet.MiB), Cpus: 1})
+	r.unmanaged.Store("r1h0", []*agentv1.UnmanagedDomain{{Name: "db", Uuid: firstUUID}})
+	r.expect(0, "vm adopt db --at r1h0")
+	r.unmanaged.Delete("r1h0")
+	old := runningCopy(r.record("db"))
+	old.Gate, old.Sequence = string(fleet.Released), old.Sequence-1
+	r.hold("r0h0", "db", old)
+	r.expect(3, "host check r0h0 --wait 0s --json", `"leaving"`)
+
+	defer time.AfterFunc(confirmTimeout+2*time.Second, func() { r.hold("r0h0", "db", nil) }).Stop()
+	r.expect(0, "drain r0h0", "r0h0 is safe to power off")
+}

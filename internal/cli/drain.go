@@ -58,11 +58,7 @@ that the memory check of a VM that has moved is pending.`,
 	order := orderFlags(cmd)
 	order.windowFlags(cmd)
 	order.excludeFlag(cmd)
-	cmd.Flags().StringVar(&order.IfStuck, "if-stuck", "", "`block`, or restart on another host each VM that cannot move live, whatever its policy says; needs --reason")
-	// The overrides let a VM leave that would refuse the drain. They are off because they break what its tenant was
-	// promised. Turn them on for a host that is about to fail. See journal/making-room.md.
-	order.limitFlags("a VM may have if it could not leave otherwise; needs --reason", "a VM may lose if it could not leave otherwise; needs --reason")
-	cmd.Flags().BoolVar(&order.IgnoreSpread, "ignore-spread", false, "let a VM join others of its spread group if it could not leave otherwise; needs --reason")
+	order.overrideFlags()
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		order.Drain = args[0]
 		for i, place := range args {

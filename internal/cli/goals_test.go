@@ -95,7 +95,7 @@ func TestAStartComesAfterAStopThatAnEarlierLeaderHasLeft(t *testing.T) {
 	r.expect(0, "vm create db --at r0h0")
 	db := r.record("db")
 	r.stopController()
-	must.Do(t, r.ledger.PutDocument(t.Context(), "rebooting/db", lifecycle.Goal{VM: "db", Ends: true}.For(db, ferryv1.Running, db.Incarnation).Encode()))
+	must.Do(t, r.ledger.PutDocument(t.Context(), "rebooting/db", lifecycle.Goal{Kind: lifecycle.Stop, VM: "db"}.For(db, ferryv1.Running, db.Incarnation).Encode()))
 	r.afterLeaderRestarts()
 	r.expect(0, "vm start db")
 	r.wantBoots("db@r0h0 db@r0h0")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/ferry/internal/agent"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/install"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -39,9 +40,14 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 	flags.StringVar(&node.Memory, "memory", "", "the `size` of the host's memory that VMs may use")
 	flags.StringVar(&node.Link, "link", "", "the `rate` of the host's link (default 10Gbit)")
 	flags.StringSliceVar((*[]string)(&node.GuestDirs), "guest-dirs", nil, "the only `directories` from which the host opens guests' files (default /var/lib/ferry/guests)")
+	flags.StringVar(&node.MoveAddr, "move-addr", "", "the host's IPv4 `address` on a network that carries only the memory and disks of moves")
+	flags.StringVar(&node.MoveLink, "move-link", "", "the `rate` of the host's link to that network")
 	flags.StringVar(&node.Uplink, "uplink", "", "the `rate` of the rack's uplink, if that can be the bottleneck")
 	flags.StringVar(&node.Pod, "pod", "", "the `name` of the pod that the host's rack belongs to")
 	flags.StringVar(&node.PodUplink, "pod-uplink", "", "the `rate` between the pod and all other racks, if that can be the bottleneck")
+	adoptAll := flags.Bool("adopt-all", false, "adopt each libvirt domain that starts on the host, and release each that is deleted")
+	flags.StringVar((*string)(&node.TenantFrom), "tenant-from", "", "with --adopt-all: the `element` of a domain's metadata that names its tenant (default nova:project)")
+	flags.DurationVar(&node.AdoptMaxSilence, "adopt-max-silence", 0, "with --adopt-all: the max_silence that each domain gets")
 	dir := flags.String("dir", "", "the `directory` to write into (default: /etc/ferry, or for a person ~/.config/ferry)")
 	return asLocal(cmd, func(cmd *cobra.Command, c *console, args []string) error {
 		if args[0] == "-" {
@@ -51,6 +57,12 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 		}
 		token, err := enroll.ParseToken(args[0])
 		if err != nil {
+			return badInput(err)
+		}
+		if flags.Changed("adopt-all") {
+			node.AdoptAll = adoptAll
+		}
+		if err := (agent.AdoptAll{MaxSilence: node.AdoptMaxSilence}).Check(); err != nil {
 			return badInput(err)
 		}
 		join, err := install.PrepareJoin(token, node, *dir)

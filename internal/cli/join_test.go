@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,15 +49,45 @@ func TestJoiningAgainKeepsAHostsSettings(t *testing.T) {
 	expect(t, 0, "join "+r.token("--name r2h0")+" --addr 10.0.2.2 --dir "+dir, "still lead to 10.0.2.1", "ferry host readdress r2h0 --addr 10.0.2.2")
 }
 
+func TestAJoinWritesAndKeepsTheSettingsOfAdoptAll(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t), t.TempDir()
+	config, join := filepath.Join(dir, "agent.yaml"), "join "+r.token("")+" --name r2h0 --addr 10.0.2.1 --rack r2 --memory 4GiB --adopt-all --dir "+dir
+	expect(t, 2, join+" --tenant-from nova/project", "--tenant-from takes")
+	expect(t, 2, join+" --adopt-max-silence -1s", "--adopt-max-silence")
+	expect(t, 0, join+" --tenant-from nova:project@uuid --adopt-max-silence 250ms")
+	expect(t, 0, "join "+r.token("--name r2h0")+" --dir "+dir)
+	wantLines(t, config, "adopt-all: true", "tenant-from: nova:project@uuid", "adopt-max-silence: 250ms")
+	expect(t, 0, "join "+r.token("--name r2h0")+" --adopt-all=false --dir "+dir)
+	wantLines(t, config, "adopt-all: false")
+}
+
 func TestAReinstalledHostGetsItsSettingsFromTheCluster(t *testing.T) {
 	t.Parallel()
 	r, dir := newRig(t), t.TempDir()
 	host := must.Get(r.ledger.Host(t.Context(), "r0h0"))
 	host.Memory, host.Link, host.Uplink = 1000*fleet.GiB+fleet.MiB, 2550*fleet.Mbit, 40*fleet.Gbit
 	host.Pod, host.PodUplink = "p0", 400*fleet.Gbit
+	host.MoveNetwork = fleet.MoveNetwork{Addr: netip.MustParseAddr("127.0.0.9"), Link: 2 * fleet.Gbit}
 	r.register(host)
 	expect(t, 0, "join "+r.token("--name r0h0")+" --uplink 100Gbit --dir "+dir)
-	wantLines(t, filepath.Join(dir, "agent.yaml"), "rack: r0", "memory: 1024001MiB", "link: 2550Mbit", "uplink: 100Gbit", "pod: p0", "pod-uplink: 400000Mbit")
+	wantLines(t, filepath.Join(dir, "agent.yaml"), "rack: r0", "memory: 1024001MiB", "link: 2550Mbit", "uplink: 100Gbit", "pod: p0", "pod-uplink: 400000Mbit",
+		"move-addr: 127.0.0.9", "move-link: 2000Mbit")
+}
+
+func TestAJoinFindsMistakesInTheNetworkForMoves(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t), t.TempDir()
+	join := "join " + r.token("") + " --name r2h0 --addr 127.0.0.8 --rack r2 --memory 4GiB --dir " + dir
+	expect(t, 2, join+" --move-addr 127.0.0.9", "both --move-addr and --move-link")
+	expect(t, 2, join+" --move-link 25Gbit", "both --move-addr and --move-link")
+	expect(t, 2, join+" --move-link 25Gbit --move-addr 127.0.0.8", "as --addr is")
+	expect(t, 2, join+" --move-link 25Gbit --move-addr ::1", "IPv4")
+	expect(t, 2, join+" --move-link 25Gbit --move-addr 192.0.2.1", "cannot use its --move-addr")
+	expect(t, 0, join+" --move-link 25Gbit --move-addr 127.0.0.9")
+	wantLines(t, filepath.Join(dir, "agent.yaml"), "move-addr: 127.0.0.9", "move-link: 25Gbit")
+	expect(t, 0, "join "+r.token("--name r2h0")+" --move-link 40Gbit --dir "+dir)
+	wantLines(t, filepath.Join(dir, "agent.yaml"), "move-addr: 127.0.0.9", "move-link: 40Gbit")
 }
 
 func TestJoiningNeverChangesWhoAMachineIs(t *testing.T) {

@@ -30,7 +30,7 @@ joined by shaped links. It needs root and Linux 6.7, and touches none of the
 machine's own network. Its files go under $FERRY_LAB; labs with different
 directories can run side by side.`,
 	}
-	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labUpCommand(), labDownCommand(), labExecCommand(), labPowerCommand(), labSoakCommand())
+	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labTimeCommand(), labUpCommand(), labDownCommand(), labExecCommand(), labPowerCommand(), labSoakCommand())
 	return cmd
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"io"
+	"net/netip"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/modelled"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/simhosts"
+	"github.com/tallowmere/ferry/internal/lab/storage"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 )
@@ -39,6 +41,13 @@ func init() {
 	hidden(modelled.Verb, 1, func(*cobra.Command, []string) error { return modelled.Serve(os.Stdin, os.Stdout) })
 	// The argument names the node.
 	hidden(drive.Verb, 1, func(*cobra.Command, []string) error { return drive.Serve(os.Stdin, os.Stdout) })
+	hidden(storage.Verb, 3, func(_ *cobra.Command, args []string) error {
+		addr, err := netip.ParseAddr(args[2])
+		if err != nil {
+			return err
+		}
+		return storage.Serve(args[0], args[1], addr, os.Stdin, os.Stdout)
+	})
 	// The first process of a Linux guest.
 	hidden(linux.Verb, 1, func(_ *cobra.Command, args []string) error { return linux.Init(args[0]) })
 }

@@ -92,6 +92,29 @@ func (o *orderForm) limitFlags(silence, slowdown string) {
 	o.flags.Float64Var(&o.slowdown, "max-slowdown", 0, "the share of its write speed that "+slowdown)
 }
 
+// limits returns what those flags say, or nil if none was given.
+func (o *orderForm) limits() (policy *ferryv1.Policy) {
+	given := &ferryv1.Policy{}
+	if o.flags.Changed("max-silence") {
+		given.MaxSilence, policy = durationpb.New(o.silence), given
+	}
+	if o.flags.Changed("max-slowdown") {
+		given.MaxSlowdown, policy = &o.slowdown, given
+	}
+	return policy
+}
+
+// overrideFlags adds the flags by which a drain goes beyond its VMs' policies.
+func (o *orderForm) overrideFlags() {
+	// --if-stuck restart empties a place although some VMs cannot move live. It is off because those VMs lose their
+	// memory, whatever their tenants chose. Turn it on for a host that is about to fail. See journal/stuck-vms.md.
+	o.flags.StringVar(&o.IfStuck, "if-stuck", "", "`block`, or restart on another host each VM that cannot move live, whatever its policy says; needs --reason")
+	// The overrides let a VM leave that would refuse the drain. They are off because they break what its tenant was
+	// promised. Turn them on for a host that is about to fail. See journal/making-room.md.
+	o.limitFlags("a VM may have if it could not leave otherwise; needs --reason", "a VM may lose if it could not leave otherwise; needs --reason")
+	o.flags.BoolVar(&o.IgnoreSpread, "ignore-spread", false, "let a VM join others of its spread group if it could not leave otherwise; needs --reason")
+}
+
 // finish puts into the order the flags that need more than parsing.
 func (o *orderForm) finish(now time.Time) error {
 	if o.deadline <= 0 {
@@ -109,13 +132,7 @@ func (o *orderForm) finish(now time.Time) error {
 	if o.flags.Changed("deadline") || !o.Prepare && o.Id == "" {
 		o.Deadline = durationpb.New(o.deadline)
 	}
-	policy := &ferryv1.Policy{}
-	if o.flags.Changed("max-silence") {
-		policy.MaxSilence, o.Policy = durationpb.New(o.silence), policy
-	}
-	if o.flags.Changed("max-slowdown") {
-		policy.MaxSlowdown, o.Policy = &o.slowdown, policy
-	}
+	o.Policy = o.limits()
 	if o.flags.Changed("keep") {
 		if !o.Prepare || o.keep <= 0 {
 			return errors.New("--keep needs --prepare without --at, and a duration longer than zero")
@@ -259,15 +276,19 @@ func (c *console) confirmSafe(ctx context.Context, result jobResult) error {
 	return nil
 }
 
-// awaitSafe checks a place that has just been drained. It waits for move hooks, and then longer if only endpoints are in the
-// way, since one that has just died is passed over in time.
+// longestWaits says for how long a drain waits for each kind of blocker that a move leaves behind.
+var longestWaits = map[string]time.Duration{ferryv1.BlockedByHook: movehook.MaxTimeout, ferryv1.BlockedByLeaving: leavingTimeout}
+
+// awaitSafe checks a place that has just been drained. It waits for redirects and move hooks, and then longer if only
+// endpoints are in the way, since one that has just died is passed over in time.
 func (c *console) awaitSafe(ctx context.Context, place string) (*ferryv1.CheckPowerOffResponse, error) {
 	check, err := c.checkPowerOff(ctx, place, confirmTimeout)
-	isHook := func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByHook }
-	if i := slices.IndexFunc(check.GetBlockers(), isHook); i >= 0 {
+	began := time.Now()
+	isAwaited := func(b *ferryv1.Blocker) bool { return time.Since(began) < longestWaits[b.Kind] }
+	if i := slices.IndexFunc(check.GetBlockers(), isAwaited); i >= 0 {
 		fmt.Fprintf(c.status, "waiting: %s\n", check.Blockers[i].Reason)
 	}
-	for until := time.Now().Add(movehook.MaxTimeout); slices.ContainsFunc(check.GetBlockers(), isHook) && time.Now().Before(until) && err == nil; {
+	for err == nil && slices.ContainsFunc(check.Blockers, isAwaited) {
 		check, err = c.checkPowerOff(ctx, place, confirmTimeout)
 	}
 	if err != nil || check.Safe || slices.ContainsFunc(check.Blockers, func(b *ferryv1.Blocker) bool { return b.Kind != ferryv1.BlockedByRoutes }) {

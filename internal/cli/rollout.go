@@ -38,9 +38,17 @@ otherwise until its hosts have rebooted. Give --no-reboot for a command that reb
 nothing, and --hard-reset for one that cuts the power. Without --run, a
 rack is done at "ferry undrain".
 
+With --stripe, the rollout closes a few hosts of every rack at once, in place of whole
+racks. Their VMs stay in their rack, so no uplink slows them. The command runs once for
+each such part of a rack, and FERRY_RACK then has its hosts' names, joined by "+". Close
+whole racks for work on their switches or power. A dry run says which order is faster.
+
 A rack that cannot be made safe is left out, and so is a host that is dead or does not
 return. The rollout stops by itself if the canary fails, or too many hosts do. You can
 name hosts in place of racks, and --all does that in a fleet of one rack.
+
+With --window, the rollout works only at that time of day, for as many days as it needs.
+It begins no rack that it does not expect back before the window ends.
 
 The controller runs the rollout, and only the command runs here. It goes on if the
 terminal is closed. If you interrupt it, the racks wait until you repeat it. With
@@ -51,16 +59,22 @@ Exit code 0 means that every host is done, and that no VM there runs a QEMU whic
 been replaced. Exit code 1 means that something old is left, which the command names.`,
 		Example: `  ferry rollout --all --at-once 10 --dry-run
   ferry rollout --all --at-once 10 --deadline 8h --run ./patch-and-reboot
+  ferry rollout --all --stripe 4 --max-fill 95% --run ./patch-and-reboot
+  ferry rollout --all --exclude r7 --window 01:00-05:00 --bandwidth 40Gbit --run ./patch --detach
   ferry rollout r0 r1 --id firmware --detach`,
 	}
 	order, flags := &ferryv1.RolloutOrder{}, cmd.Flags()
 	flags.BoolVar(&order.All, "all", false, "take every rack of the fleet")
-	flags.Int32Var(&order.AtOnce, "at-once", 1, "how many racks may be closed at one time")
+	flags.Int32Var(&order.AtOnce, "at-once", 0, "how many racks may be closed at one time (default 1); with --stripe, how many may have closed hosts (default all)")
+	// --stripe about halves a night where uplinks limit the drains. It is off because work on a rack's switch or power would
+	// then cut off running VMs. Turn it on if the command touches only hosts. See journal/stripes.md.
+	flags.Int32Var(&order.Stripe, "stripe", 0, "close this many `hosts` of every rack at one time, in place of whole racks")
 	flags.StringVar(&order.Command, "run", "", runUsage)
 	flags.StringVar(&order.Id, "id", "", "a `name` for the rollout; repeating the command with the same name follows that rollout")
 	flags.StringVar(&order.Reason, "reason", "", "why, for the record and for other operators")
 	flags.StringSliceVar(&order.ControlPlane, "control-plane", nil, "a `rack` that has a control machine which has not named its rack, or \"none\"; no two such racks are closed at once")
-	deadline := flags.Duration("deadline", ferryv1.DefaultRolloutDeadline, "pause no VM and start no command after this long")
+	deadline := flags.Duration("deadline", 0, "pause no VM and start no command after this long (default 24h, or 14 days with --window)")
+	limits := rolloutLimitFlags(cmd, order)
 	returnWithin := flags.Duration("return-within", 0, "leave out a host that is not back this long after its command (default 20m, or a tenth of a shorter deadline)")
 	maxFailures := flags.Int32("max-failures", 0, "stop once more hosts than this have failed (default 2% of them, or the largest rack)")
 	// --reboots is off because work by hand may need no reboot. Turn it on if it does. See journal/rollout.md.
@@ -75,10 +89,19 @@ been replaced. Exit code 1 means that something old is left, which the command n
 	flags.BoolVar(&order.DryRun, "dry-run", false, "print the waves, the time and every blocker, and change nothing")
 	detach := flags.Bool("detach", false, "return as soon as the rollout is accepted")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
-		if order.AtOnce < 1 {
+		if flags.Changed("at-once") && order.AtOnce < 1 {
 			return badInput(errors.New("--at-once must be 1 or more"))
 		}
-		order.Racks, order.Deadline = args, durationpb.New(*deadline)
+		if flags.Changed("stripe") && order.Stripe < 1 {
+			return badInput(errors.New("--stripe must be 1 or more; leave it out to close whole racks"))
+		}
+		if err := limits.finish(time.Now()); err != nil {
+			return badInput(err)
+		}
+		order.Racks = args
+		if flags.Changed("deadline") {
+			order.Deadline = durationpb.New(*deadline)
+		}
 		order.Reboots = order.ExpectsReboots() // which a leader of the last release would not assume
 		if flags.Changed("return-within") {
 			order.ReturnWithin = durationpb.New(*returnWithin)
@@ -107,7 +130,7 @@ been replaced. Exit code 1 means that something old is left, which the command n
 // has ended unseen, the operator may not know, and no rack must get its command again.
 func (c *console) submitRollout(ctx context.Context, order *ferryv1.RolloutOrder) (*ferryv1.Rollout, error) {
 	if !order.DryRun {
-		ctx = client.AwaitLeaderUntil(ctx, time.Now().Add(min(order.Deadline.AsDuration(), rolloutLeaderTimeout)))
+		ctx = client.AwaitLeaderUntil(ctx, time.Now().Add(min(cmp.Or(order.Deadline.AsDuration(), rolloutLeaderTimeout), rolloutLeaderTimeout)))
 	}
 	list, err := c.rollouts(ctx)
 	if err != nil {

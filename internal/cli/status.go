@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -34,7 +35,7 @@ not answer, or if it is paused.
 
 It also shows the rollout that is under way. It names the hosts that do not answer, with
 their VMs, the hosts that are on probation because they have failed lately or are slow,
-and the VMs that are lost.
+and the VMs that are held or lost.
 
 --json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
 		Args: cobra.NoArgs,
@@ -63,6 +64,10 @@ and the VMs that are lost.
 		if err != nil {
 			return err
 		}
+		held, err := c.ListVMHolds(ctx, &ferryv1.ListVMHoldsRequest{})
+		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // as it is in the last release
+			return err
+		}
 		result := listJSON(list.Maintenances)
 		if *allRollouts {
 			result = listJSON(rollouts)
@@ -75,6 +80,7 @@ and the VMs that are lost.
 				}
 			}
 			show.Status(w, list.Maintenances, hosts.Hosts)
+			show.VMHolds(w, held.GetHolds())
 			show.DeadHosts(w, hosts.Hosts, stranded)
 			show.LostVMs(w, lost.Vms)
 		})

@@ -59,8 +59,9 @@ func pauseCommand() *cobra.Command {
 		Short: "Stop a drain or move from starting on more VMs, until it is resumed",
 		Long: `Pause lets the VMs that are being copied finish their moves, and starts no more. It
 does not pause any VM. The job's window does not wait: what has not moved by the
-deadline stays where it is. A schedule that is paused does not begin. A paused
-rollout pauses its drains, closes no more racks and starts no more commands.` + namingJobs,
+deadline stays where it is, unless you extend that. A schedule that is paused does
+not begin. A paused rollout pauses its drains, closes no more racks and starts no
+more commands.` + namingJobs,
 	}
 	return onJobs(cmd, steering(ferryv1.SteerPause), func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(true)}, "paused")
@@ -154,7 +155,10 @@ func (c *console) steer(ctx context.Context, change *ferryv1.SteerJobRequest, do
 	if err != nil {
 		return err
 	}
-	job := steered.Job
+	return c.showSteered(steered.Job, done)
+}
+
+func (c *console) showSteered(job *ferryv1.Job, done string) error {
 	if job.Over() {
 		return fmt.Errorf("job %s has already ended, with the outcome %s\n  try: ferry explain %[1]s", job.Order.Id, job.Outcome)
 	}

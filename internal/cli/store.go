@@ -147,6 +147,8 @@ write that only the missing members have.`,
 			fmt.Fprintf(w, "the store is serving, without the disks of %s\n  %s\n", daemon.Addrs(lacking), mayBeLost)
 		})
 	})
+	// --without lets the store serve although some members cannot start. It is unset because one of those may have the
+	// only copy of a write. Set it if they will not be back soon. See journal/bugs/bug-01-one-lost-disk.md.
 	cmd.Flags().Var(&accepted, "without", "the members whose disks to do without")
 	return cmd
 }
@@ -222,6 +224,8 @@ token ends. Revocations stay.`,
 		})
 	})
 	cmd.Flags().StringVar(&authority, "authority", "", "a `directory` with the authority's key (default: that of this machine's controller)")
+	// --lose-definitions restores a backup whose keys are gone. It is off because no dead host's domain can then be
+	// evacuated. Turn it on only if no copy of the authority is left. See journal/bugs/bug-852-secrets-in-backups.md.
 	cmd.Flags().BoolVar(&loseDefinitions, "lose-definitions", false, "if no key opens the domains' definitions, restore without them")
 	return cmd
 }

@@ -23,6 +23,9 @@ const (
 	// before it names those that have not. They are promised to need 500ms.
 	confirmTimeout = 5 * time.Second
 
+	// leavingTimeout is how long a drain waits for a domain's old copy to end. Its redirect lasts 30 s at most.
+	leavingTimeout = 40 * time.Second
+
 	// silentHostTimeout is how much longer it waits for those. A host that died as the drain ended is
 	// passed over about 14 s later.
 	silentHostTimeout = 15 * time.Second

@@ -25,7 +25,7 @@ func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "vm", Short: "Create, list, stop, start and delete VMs, and set their migration policies"}
-	cmd.AddCommand(vmCreateCommand(), vmAdoptCommand(), vmReleaseCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmVirtualIPCommand(), vmDeleteCommand(), vmDiscardCommand())
+	cmd.AddCommand(vmCreateCommand(), vmAdoptCommand(), vmReleaseCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmHoldCommand(), vmVirtualIPCommand(), vmDeleteCommand(), vmDiscardCommand())
 	return cmd
 }
 
@@ -209,6 +209,14 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 	flags.Func("max-silence", fmt.Sprintf("the longest downtime that a move may cause, as a `duration` (%v for a new VM)", usual.MaxSilence), func(text string) error {
 		d, err := time.ParseDuration(text)
 		p.MaxSilence = durationpb.New(d)
+		return err
+	})
+	// A larger --check-silence finds a missed write in a large VM before the commit, and not after it. It is no larger by
+	// default because the VM is paused while its whole memory is read. Raise it for a VM that would rather be silent for
+	// seconds than be restarted as damaged. See journal/large-guests.md.
+	flags.Func("check-silence", fmt.Sprintf("how much of --max-silence a move may spend, as a `duration`, to read the whole memory once more before it commits (%v for a new VM)", usual.SilenceForCheck()), func(text string) error {
+		d, err := time.ParseDuration(text)
+		p.CheckSilence = durationpb.New(d)
 		return err
 	})
 	flags.Func("max-slowdown", fmt.Sprintf("the `fraction` by which a move may slow the VM's writes; 0 forbids throttling (%v for a new VM)", usual.MaxSlowdown), func(text string) error {

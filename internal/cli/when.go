@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -15,8 +17,35 @@ func parseFutureTime(text string, now time.Time) (time.Time, error) {
 	return when, err
 }
 
-func parseTime(text string, now time.Time) (time.Time, error) {
-	if wait, err := time.ParseDuration(text); err == nil {
+func parseTime(text string, now time.Time) (time.Time, error) { return parseTimeOf("--at", text, now) }
+
+// parsePastTime reads the value of --since. A span counts back from now, and a time without a date is the last such time.
+func parsePastTime(text string, now time.Time) (time.Time, error) {
+	if span, isSpan := parseSpan(text); isSpan && span >= 0 {
+		return now.Add(-span), nil
+	}
+	if day, err := time.ParseInLocation(time.DateOnly, text, now.Location()); err == nil {
+		text = day.Format(time.RFC3339)
+	}
+	when, err := parseTimeOf("--since", text, now.AddDate(0, 0, -1))
+	if _, isSpan := parseSpan(text); err == nil && (isSpan || when.After(now)) {
+		err = fmt.Errorf("--since %s is in the future", text)
+	}
+	return when, err
+}
+
+// parseSpan reads a duration, or a number of days such as 30d.
+func parseSpan(text string) (span time.Duration, isSpan bool) {
+	if number, isDays := strings.CutSuffix(text, "d"); isDays {
+		days, err := strconv.ParseUint(number, 10, 16)
+		return time.Duration(days) * 24 * time.Hour, err == nil
+	}
+	span, err := time.ParseDuration(text)
+	return span, err == nil
+}
+
+func parseTimeOf(flag, text string, now time.Time) (time.Time, error) {
+	if wait, isSpan := parseSpan(text); isSpan {
 		return now.Add(wait), nil
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00"} {
@@ -26,22 +55,22 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	}
 	for _, layout := range []string{time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04", "2006-01-02T15:04:05"} {
 		if reading, err := time.Parse(layout, text); err == nil {
-			return whenClocksRead(reading, now.Location())
+			return whenClocksRead(flag, reading, now.Location())
 		}
 	}
 	for _, layout := range []string{"15:04", time.TimeOnly} {
 		if clock, err := time.Parse(layout, text); err == nil {
 			reading := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, time.UTC)
 			if reading.After(readingAt(now)) {
-				return whenClocksRead(reading, now.Location())
+				return whenClocksRead(flag, reading, now.Location())
 			}
 			if today := instantsOf(reading, now.Location()); len(today) == 2 && today[1].After(now) {
-				return time.Time{}, fmt.Errorf("%s comes again today, because the clocks go back; give --at %s for that, or else tomorrow's date too", text, today[1].Format(time.RFC3339))
+				return time.Time{}, fmt.Errorf("%s comes again today, because the clocks go back; give %s %s for that, or else tomorrow's date too", text, flag, today[1].Format(time.RFC3339))
 			}
-			return whenClocksRead(reading.AddDate(0, 0, 1), now.Location())
+			return whenClocksRead(flag, reading.AddDate(0, 0, 1), now.Location())
 		}
 	}
-	return time.Time{}, fmt.Errorf(`--at %q is not a time; give one such as 02:00, "2030-01-31 02:00", 2030-01-31T02:00:00Z or 8h`, text)
+	return time.Time{}, fmt.Errorf(`%s %q is not a time; give one such as 02:00, "2030-01-31 02:00", 2030-01-31T02:00:00Z or 8h`, flag, text)
 }
 
 // A reading is what a clock on the wall shows. It is kept as the time that reads so in UTC.
@@ -52,14 +81,14 @@ func readingAt(t time.Time) time.Time {
 
 // whenClocksRead returns the one instant at which the zone's clocks show the reading. On the
 // nights when they change there may be none, or two, and a guess would be an hour off.
-func whenClocksRead(reading time.Time, zone *time.Location) (time.Time, error) {
+func whenClocksRead(flag string, reading time.Time, zone *time.Location) (time.Time, error) {
 	instants := instantsOf(reading, zone)
 	text := reading.Format("2006-01-02 15:04")
 	switch len(instants) {
 	case 0:
 		return time.Time{}, fmt.Errorf("there is no %s here, because the clocks go forward then; choose another time", text)
 	case 2:
-		return time.Time{}, fmt.Errorf("%s comes twice here, because the clocks go back then; give --at %s or --at %s", text, instants[0].Format(time.RFC3339), instants[1].Format(time.RFC3339))
+		return time.Time{}, fmt.Errorf("%s comes twice here, because the clocks go back then; give %s %s or %[2]s %[4]s", text, flag, instants[0].Format(time.RFC3339), instants[1].Format(time.RFC3339))
 	}
 	return instants[0], nil
 }

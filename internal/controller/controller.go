@@ -22,6 +22,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/boundary"
+	"github.com/tallowmere/ferry/internal/controller/autofence"
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/events"
@@ -55,7 +56,10 @@ type Controller struct {
 	Probes func(context.Context, []netip.Addr) ([]bool, error)
 
 	// FenceAgent cuts hosts' power, and checks each --fenced. Set it before Run, if there is one.
-	FenceAgent *fencing.Agent
+	FenceAgent fencing.Switches
+
+	// AutoFence says when drains and rollouts use that agent. Set it before Run.
+	AutoFence autofence.Settings
 
 	self   ledger.Leader
 	ledger *ledger.Client
@@ -76,7 +80,7 @@ type Controller struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, backup: backup.New(self.Name, store, hosts), authority: authority}
-	hosts.PushKey = authority.PushKey
+	hosts.Poller.PushKey = authority.PushKey
 	c.confirmed = confirm.New(routes, hosts)
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
 	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, c.confirmed, connects}}

@@ -35,7 +35,7 @@ func (c *Controller) LedgerIsWhole(ctx context.Context) bool {
 
 // IsPoweredOff reports whether an operator has fenced a host, and the host has stayed down since.
 func (c *Controller) IsPoweredOff(host string) bool {
-	poweredOff, _ := c.fleet.Fenced(host)
+	poweredOff, _ := c.fleet.Vouching.Fenced(host)
 	return poweredOff
 }
 

@@ -21,7 +21,7 @@ func (t *term) FenceHosts(ctx context.Context, req *ferryv1.FenceHostsRequest) (
 	if req.Place == "" {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the host or rack to fence")
 	}
-	hosts, err := t.Fleet.HostsOf(req.Place)
+	hosts, err := t.Fleet.Lookup.HostsOf(req.Place)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (t *term) FenceHosts(ctx context.Context, req *ferryv1.FenceHostsRequest) (
 		return nil, outcome.Errorf(connect.CodeNotFound, "no host with an agent is at %q; see `ferry host list`", req.Place)
 	}
 	names := inventory.Names(hosts)
-	t.Fleet.Insist(ctx, names...) // a host that is only slow must not pass for dead
+	t.Fleet.Poller.Insist(ctx, names...) // a host that is only slow must not pass for dead
 	if req.Manual {
 		err = t.checkManualFence(ctx, hosts)
 	} else {
@@ -63,10 +63,11 @@ func (t *term) cutPower(ctx context.Context, hosts []string, req *ferryv1.FenceH
 		}
 	}
 	if !req.Force {
-		if err := t.reopenings.Acquire(ctx, allReopenings); err != nil {
+		release, err := t.places.Hold(ctx, fencing.ToFence, t.placesOf(hosts))
+		if err != nil {
 			return err
 		}
-		defer t.reopenings.Release(allReopenings)
+		defer release()
 		if err := t.checkMayLosePower(ctx, hosts, req.Claim); err != nil {
 			return err
 		}
@@ -92,33 +93,48 @@ func (t *term) cutPower(ctx context.Context, hosts []string, req *ferryv1.FenceH
 	return nil
 }
 
-// allReopenings is the weight of term.reopenings, of which each call that may reopen a host takes one.
-const allReopenings = 1 << 30
+// placesOf returns every name by which a call could reopen one of the hosts. The empty one means all hosts.
+func (t *term) placesOf(hosts []string) []string {
+	places := []string{""}
+	for _, name := range hosts {
+		h, _ := t.Fleet.Host(name)
+		places = append(places, name, h.Rack)
+		for _, hold := range h.Holds {
+			places = append(places, hold.Place)
+		}
+	}
+	return places
+}
 
-// awaitFences keeps a call that may reopen a host apart from any fence. A fence agent takes
+// awaitFences keeps a call that may reopen a host apart from that host's fence. A fence agent takes
 // seconds, in which VMs could otherwise come back to a host that was found safe to power off.
 func (t *term) awaitFences(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if mayReopen(request.Any()) {
-			if err := t.reopenings.Acquire(ctx, 1); err != nil {
+		if places := placesToReopen(request.Any()); len(places) > 0 {
+			release, err := t.places.Hold(ctx, fencing.ToReopen, places)
+			if err != nil {
 				return nil, err
 			}
-			defer t.reopenings.Release(1)
+			defer release()
 		}
 		return next(ctx, request)
 	}
 }
 
-func mayReopen(request any) bool {
+func placesToReopen(request any) []string {
 	switch request := request.(type) {
 	case *ferryv1.UndrainRequest:
-		return true
+		return []string{request.Place}
 	case *ferryv1.MarkHostsRequest:
-		return !request.GetCordoned() && !request.GetDown()
+		if !request.GetCordoned() && !request.GetDown() {
+			return request.Targets
+		}
 	case *ferryv1.SubmitJobRequest:
-		return request.GetOrder().GetReturnTo() != ""
+		if place := request.GetOrder().GetReturnTo(); place != "" {
+			return []string{place}
+		}
 	}
-	return false
+	return nil
 }
 
 // checkMayLosePower keeps a slip of the finger from ending VMs that run. Each host must be wholly

@@ -64,7 +64,7 @@ func (d door) admits(client *http.Client, method, path, body string, header ...s
 const api = "/ferry.v1.FerryService/"
 
 func TestEachRoleGetsOnlyItsOwnCalls(t *testing.T) {
-	reads := strings.Fields("GetLeader ListEvents ListVMs ListNetworks ListHosts CheckPowerOff ListLagging ListMaintenances WatchJob GetJob ListJobs GetRollout ListRollouts")
+	reads := strings.Fields("GetLeader ListEvents ListVMs ListNetworks ListAllowed GetStorage ListVMHolds ListMoves ListHosts CheckPowerOff ListLagging ListMaintenances WatchJob GetJob ListJobs GetRollout ListRollouts")
 	d, calls := newDoor(t), ferryv1.File_api_ferry_v1_service_proto.Services().Get(0).Methods()
 	for _, role := range pki.Roles {
 		client := daemon.Client(d.identity(role), pki.Controller, "")

@@ -38,6 +38,9 @@ func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*f
 	if err == nil && mayChangeSchedule && job.GetOutcome() != ferryv1.Refused {
 		err = t.coverSchedules(ctx)
 	}
+	if err == nil && job.Scheduled() && !req.Order.DryRun {
+		t.tellOfSchedules()
+	}
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }
 
@@ -69,9 +72,13 @@ func (t *term) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, strea
 	return t.Jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })
 }
 
-// SteerJob pauses, resumes, cancels or caps a job.
+// SteerJob pauses, resumes, cancels, caps or extends a job.
 func (t *term) SteerJob(ctx context.Context, req *ferryv1.SteerJobRequest) (*ferryv1.SteerJobResponse, error) {
-	job, err := t.Jobs.Steer(ctx, req, daemon.Caller(ctx).Name)
+	steer := t.Jobs.Steer
+	if req.Deadline != nil {
+		steer = t.Jobs.Extend
+	}
+	job, err := steer(ctx, req, daemon.Caller(ctx).Name)
 	if err == nil && job.GetOrder().GetAt() != nil {
 		err = t.coverSchedules(ctx)
 	}
@@ -100,5 +107,5 @@ func (t *term) ListJobs(_ context.Context, req *ferryv1.ListJobsRequest) (*ferry
 
 // ListMaintenances lists the maintenances that have not ended, oldest first.
 func (t *term) ListMaintenances(context.Context, *ferryv1.ListMaintenancesRequest) (*ferryv1.ListMaintenancesResponse, error) {
-	return &ferryv1.ListMaintenancesResponse{Maintenances: t.Jobs.Maintenances(), SomeMayBeLost: t.Fleet.StoreHasEverForgotten()}, nil
+	return &ferryv1.ListMaintenancesResponse{Maintenances: t.Jobs.Maintenances(), SomeMayBeLost: t.Fleet.History.StoreHasEverForgotten()}, nil
 }

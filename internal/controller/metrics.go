@@ -27,7 +27,7 @@ var (
 	pausedGauge     = gauge("job_paused", "1 for each job that an operator has paused, and 0 for the others under way.", "id")
 	backlogGauge    = gauge("webhook_backlog", "Events that the slowest webhook has yet to accept.")
 	stageGauge      = gauge("maintenance_info", "1 for each maintenance that has not ended.", "name", "place", "stage")
-	riskGauge       = gauge("maintenance_at_risk", "1 for each maintenance whose schedule would not be carried out as things stand, and 0 for the others.", "name", "place")
+	riskGauge       = gauge("maintenance_at_risk", "1 for each maintenance whose job would not be carried out in time as things stand, and 0 for the others.", "name", "place")
 	rolloutGauge    = gauge("rollout_stage", "1 for the stage of the latest rollout, and 0 for the others: running, paused, stopped, cancelling, done, partial or cancelled.", "stage")
 	racksGauge      = gauge("rollout_racks", "The racks of the latest rollout, by stage: waiting, draining, safe, running, returning, done, failed or left-out.", "stage")
 	movesGauge      = gauge("rollout_moves", "The moves that the latest rollout has made.")

@@ -42,7 +42,7 @@ func (f reachableFleet) agentsWhere(matches func(inventory.Report) bool) []strin
 
 func (f reachableFleet) Probe(ctx context.Context, hosts []string) (silent []string) {
 	for some := range slices.Chunk(hosts, maxParallelProbes) {
-		f.inventory.Ask(ctx, some...)
+		f.inventory.Poller.Ask(ctx, some...)
 	}
 	for _, name := range hosts {
 		if !f.answers(ctx, name) {

@@ -10,13 +10,16 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/boundary"
+	"github.com/tallowmere/ferry/internal/controller/autofence"
 	"github.com/tallowmere/ferry/internal/controller/checkpoint"
 	"github.com/tallowmere/ferry/internal/controller/deletion"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/fencing"
+	"github.com/tallowmere/ferry/internal/controller/follower"
+	"github.com/tallowmere/ferry/internal/controller/history"
 	"github.com/tallowmere/ferry/internal/controller/hosts"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/leader"
@@ -51,9 +54,12 @@ type term struct {
 	controller *Controller
 	proof      *proof.Prover
 	gate       *once.Gate
-	reopenings *semaphore.Weighted // see awaitFences
+	places     fencing.Places // see awaitFences
 	handler    http.Handler
-	consoles   sync.Map // has each consoleSession that this term has recorded
+	fencer     *autofence.Fencer
+	history    *history.Archive
+	telling    sync.Mutex // see tellOfSchedules
+	consoles   sync.Map   // has each consoleSession that this term has recorded
 }
 
 func (c *Controller) lead(ctx context.Context) {
@@ -64,7 +70,7 @@ func (c *Controller) lead(ctx context.Context) {
 
 	shared := &leader.Term{Ctx: ctx, Resign: resign, Ledger: c.ledger, Fleet: c.fleet, Authority: c.authority, Backup: c.backup}
 	shared.Checkpoints = checkpoint.New(ctx, c.ledger, c.backup, c.fleet, c.authority)
-	c.fleet.ExpireReports()
+	c.fleet.Poller.ExpireReports()
 	c.confirmed.BeginTerm()
 	t, err := c.newTerm(shared)
 	if err == nil {
@@ -75,7 +81,7 @@ func (c *Controller) lead(ctx context.Context) {
 		return
 	}
 
-	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepRolling, t.KeepDefinitions} {
+	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepRolling, t.Domains.KeepDefinitions, t.keepTellingOfSchedules, t.fencer.Run} {
 		background.Go(run)
 	}
 	background.Go(func() { t.KeepRetractingFalseDowns(ctx) })
@@ -83,6 +89,7 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { t.KeepFinishingDeletions(ctx) })
 	background.Go(func() { t.KeepDeliveringNotices(ctx) })
 	background.Go(func() { t.Disks.Run(ctx) })
+	background.Go(follower.Follower{Term: shared, Creator: t.Creator, Deleter: t.Deleter, Power: t.Driver}.Run)
 	background.Go(func() { routefeed.Run(ctx, c.fleet) })
 	background.Go(func() { migration.Run(ctx, c.ledger, c.fleet, c.authority, t.HaveRecordRead) })
 	background.Go(func() {
@@ -98,7 +105,6 @@ func (c *Controller) lead(ctx context.Context) {
 
 func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 	t = &term{Term: shared, controller: c, gate: once.New(), proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel, FenceAgent: c.FenceAgent}}
-	t.reopenings = semaphore.NewWeighted(allReopenings)
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)
@@ -106,8 +112,10 @@ func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 	t.Editor = settings.New(shared, t.proof, t.Mender)
 	t.Deleter = deletion.New(shared, t.proof, t.Mender, t.Driver)
 	t.Checker = poweroff.New(shared, c.confirmed, t.Registry)
-	t.BeforeRemoval = append(t.BeforeRemoval, t.CheckMayRemove, t.Disks.NoteRemoval)
+	t.BeforeRemoval = append(t.BeforeRemoval, t.CheckMayRemove, t.Disks.Survey.NoteRemoval)
 	t.Roller = rollouts.New(shared, t.Registry, t.Checker, append(c.ledger.Members(), c.Reflectors...))
+	t.fencer = &autofence.Fencer{Term: shared, Settings: c.AutoFence, Switches: c.FenceAgent, Witnesses: c.confirmed, Orders: t, Rollouts: t.Roller}
+	t.MayYetFence = t.fencer.MayYetFence
 	t.handler = newHandler(t)
 	return t, err
 }
@@ -115,7 +123,7 @@ func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 // takeOver reads what earlier leaders have left, and starts the work that this needs.
 func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	ctx := t.Ctx
-	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
+	background.Go(func() { c.fleet.Poller.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.confirmed.Watch(ctx) })
 	background.Go(func() { c.confirmed.KeepPushing(ctx) })
 	background.Go(func() { c.confirmed.KeepListingKeyedHosts(ctx, c.ledger) })
@@ -126,12 +134,12 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 		return err
 	}
 	// The ledger may have lost the racks' cordons, or be from before those had a record.
-	if err := cmp.Or(c.ledger.PutCordons(ctx, c.fleet.Cordons()), c.fleet.Sync(ctx)); err != nil {
+	if err := cmp.Or(c.ledger.PutCordons(ctx, c.fleet.Holds.Cordons()), c.fleet.Sync(ctx)); err != nil {
 		return err
 	}
 	c.fleet.BeginTerm(inherited.Incarnation, inherited.Count)
-	c.fleet.NoteReserved(inherited.Reserved)
-	c.fleet.TakeOverClock(ctx)
+	c.fleet.Permits.NoteReserved(inherited.Reserved)
+	c.fleet.Clock.TakeOverClock(ctx)
 	background.Go(t.Checkpoints.Run)
 	background.Go(func() { t.proof.KeepSavingVouched(ctx) })
 	background.Go(func() { t.proof.KeepRecovering(ctx, t.RestoreAddresses) })
@@ -139,9 +147,9 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	if t.Events, err = events.Open(ctx, c.ledger, c.self.Name); err != nil {
 		return err
 	}
-	if inherited.EverForgot() {
-		t.Events.NoteStoreForgot()
-	}
+	t.history = history.New(c.ledger, t.Events)
+	background.Go(func() { t.history.Run(ctx) })
+	background.Go(func() { t.Events.RecordWipe(c.fleet.History.StoreHasEverForgotten) })
 	background.Go(func() { t.Events.Run(c.fleet.VM, c.Webhooks) })
 	if t.Jobs, err = jobs.Resume(ctx, c.ledger, c.fleet, c.authority, t.Checkpoints, t.Events, c.routes, t.Disks.Reassign); err != nil {
 		return err
@@ -149,8 +157,7 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	if c.lastRunner != nil {
 		t.Jobs.InheritRefusals(c.lastRunner)
 	}
-	c.lastRunner, t.Jobs.Restart, t.Jobs.Arrived = t.Jobs, t.Restart, t.SaveArrival
-	t.Jobs.SizeToCopy = t.Disks.SizeToCopy
+	c.lastRunner, t.Jobs.Restart, t.Jobs.Arrived = t.Jobs, t.Restart, t.Domains.SaveArrival
 	if err := t.ResumeRollouts(); err != nil {
 		return err
 	}

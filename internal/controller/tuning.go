@@ -41,3 +41,10 @@ const (
 	// checkpointRevocationsTimeout is how long `ferry revoke` waits for the hosts' lists. It is a guess.
 	checkpointRevocationsTimeout = 6 * time.Second
 )
+
+// The VMs of schedules are compared with those that have had a notice at this interval. A rollout's many
+// VMs make that slow, so the rest is then this many times as long as the work. Both are guesses.
+const (
+	scheduleNoticeInterval = 2 * time.Second
+	restPerScheduleNotice  = 100
+)

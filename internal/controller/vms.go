@@ -24,7 +24,7 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 	there := map[string]bool{}
 	var unasked []string // by a leader that has just taken over
 	if req.At != "" || req.PageToken == "" {
-		hosts, err := t.Fleet.HostsOf(req.At)
+		hosts, err := t.Fleet.Lookup.HostsOf(req.At)
 		if err != nil {
 			return nil, err
 		}
@@ -35,11 +35,11 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 			}
 		}
 	}
-	t.Fleet.Ask(ctx, unasked...)
+	t.Fleet.Poller.Ask(ctx, unasked...)
 
 	candidates := t.Fleet.After(req.PageToken)
 	if len(req.Names) > 0 {
-		vms, err := t.Fleet.VMsNamed(req.Names)
+		vms, err := t.Fleet.Lookup.VMsNamed(req.Names)
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +87,7 @@ func (t *term) EvacuateHost(ctx context.Context, req *ferryv1.EvacuateHostReques
 	if !req.Fenced {
 		return nil, outcome.Refusef("the VMs of %s may still be running there\n  try: confirm that %[1]s is powered off, and add --fenced; if it still runs, use ferry drain %[1]s", req.Host)
 	}
-	t.Fleet.Insist(ctx, req.Host) // a host that is only slow must not pass for dead
+	t.Fleet.Poller.Insist(ctx, req.Host) // a host that is only slow must not pass for dead
 	if _, err := t.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{req.Host}, Down: new(true), Fenced: true}); err != nil {
 		return nil, err
 	}

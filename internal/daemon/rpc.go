@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/network/dscp"
+	"github.com/tallowmere/ferry/internal/network/hedge"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -39,6 +40,9 @@ const (
 	// power loss, and after a long cut would wait as long again to resend.
 	pingAfter   = 2 * time.Second
 	pingTimeout = 3 * time.Second
+
+	// A connection that takes connectEvery gets a rival from another port. That is a guess.
+	connectEvery = 500 * time.Millisecond
 
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 10 * time.Second
@@ -219,7 +223,10 @@ func ClientTLS(dial Dial, config *tls.Config) *http.Client {
 
 func newClient(dial Dial, config *tls.Config, awaitRevocation func(context.Context, tls.ConnectionState) error) *http.Client {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: dialTimeout, Control: dscp.Mark}).DialContext
+		dialer := net.Dialer{Timeout: dialTimeout, Control: dscp.Mark}
+		dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return hedge.Dial(ctx, connectEvery, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
+		}
 	}
 	config = config.Clone()
 	config.NextProtos = append([]string{"h2"}, config.NextProtos...)

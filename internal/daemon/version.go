@@ -1,7 +1,7 @@
 package daemon
 
 // Release is the newest release in CHANGELOG.md.
-const Release = "0.2.0"
+const Release = "0.3.0"
 
 // commit is the time and hash of the commit that was built. `make package` sets it.
 var commit string

@@ -15,7 +15,7 @@ type Domain struct {
 	// More are its other interfaces on tenants' networks.
 	More Attachments `json:"more,omitzero"`
 
-	// Bridged counts the interfaces that stay on the operator's own networks. Ferry promises nothing about their packets.
+	// Bridged counts the interfaces that stay on the operator's own networks. Ferry announces no route for them.
 	Bridged int `json:"bridged,omitzero"`
 }
 

@@ -6,6 +6,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"hash/fnv"
 	"net/netip"
@@ -37,11 +38,16 @@ type Host struct {
 	Link   Rate       `json:"link,omitzero"`   // wire rate, each way
 	Uplink Rate       `json:"uplink,omitzero"` // of its rack; zero if never the bottleneck
 
+	MoveNetwork MoveNetwork `json:"move_network,omitzero"`
+
 	// A pod is the racks that reach all others through one uplink.
 	Pod       string `json:"pod,omitzero"`
 	PodUplink Rate   `json:"pod_uplink,omitzero"` // zero if never the bottleneck
 
 	Accelerator Accelerator `json:"accelerator,omitzero"` // what a QEMU guest gets if it boots here
+
+	// DomainsOnly means that the kernel cannot track writes, which PageEngine needs.
+	DomainsOnly bool `json:"domains_only,omitzero"`
 
 	// ThirdParty means that the host is another EVPN speaker, and has no agent.
 	ThirdParty bool `json:"third_party,omitzero"`
@@ -59,10 +65,15 @@ type Host struct {
 // HasAgent reports whether an agent runs on the host, and so whether VMs may.
 func (h Host) HasAgent() bool { return h.Name != "" && !h.ThirdParty && !h.Simulated }
 
+// SuitsEngineOf reports whether the host's kernel has what it takes to move such a VM.
+func (h *Host) SuitsEngineOf(vm *Spec) bool {
+	return !h.DomainsOnly || vm.Hypervisor.Abilities().Engine != PageEngine
+}
+
 // NeedsCordonAfter reports whether a change from the old record would draw VMs to the host, or affect the plans for a rack.
 func (h Host) NeedsCordonAfter(old Host) bool {
 	return h.Memory > old.Memory || h.Link > old.Link || h.Rack != old.Rack || h.Uplink != old.Uplink ||
-		h.Pod != old.Pod || h.PodUplink != old.PodUplink
+		h.Pod != old.Pod || h.PodUplink != old.PodUplink || h.MoveNetwork.Link > max(old.Link, old.MoveNetwork.Link)
 }
 
 // A VM is the ledger's record of who may run one machine.
@@ -174,6 +185,16 @@ type Policy struct {
 
 	// RestartIfStuck lets a drain shut the VM down and boot it on another host, if it cannot move live.
 	RestartIfStuck bool `json:"restart_if_stuck,omitzero"`
+
+	// CheckSilence is how much of MaxSilence may be spent on reading the VM's whole memory in its pause. Zero means the
+	// default MaxSilence. More finds a missed write of a larger VM before the commit, for about 50 ms of one thread for
+	// each GiB in use. Raise it where wrong memory costs more than silence. See journal/large-guests.md.
+	CheckSilence time.Duration `json:"check_silence,omitzero"`
+}
+
+// SilenceForCheck is the max_silence under which a pause must have the time to read the whole memory, or else does not.
+func (p Policy) SilenceForCheck() time.Duration {
+	return min(p.MaxSilence, cmp.Or(p.CheckSilence, DefaultPolicy.MaxSilence))
 }
 
 // MustSpread reports whether the VM has to be kept apart from the others of its group. No

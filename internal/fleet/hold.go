@@ -121,5 +121,5 @@ func (h Host) Seal() (seal Hold, sealed bool) {
 // Named reports whether an operator who names the place means this host too. A host that
 // was closed as part of a rack stays part of it, whatever rack its agent has named since.
 func (h Host) Named(place string) bool {
-	return h.Name == place || h.Rack == place || slices.ContainsFunc(h.Holds, func(hold Hold) bool { return hold.Place == place })
+	return Lists(place, h.Name) || h.Rack == place || slices.ContainsFunc(h.Holds, func(hold Hold) bool { return hold.Place == place })
 }

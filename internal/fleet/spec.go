@@ -49,13 +49,17 @@ type Workload struct {
 	Seed  uint64 `json:"seed,omitzero"`
 	Fill  Fill   `json:"fill,omitzero"`
 	Dirty Dirty  `json:"dirty,omitzero"`
+
+	// Disk is the path of the raw image from which Fill.Disk is read. Every host must see it.
+	Disk string `json:"disk,omitzero"`
 }
 
-// Fill gives the shares of pages that start as zeros and as text. The rest are
-// random bytes.
+// Fill gives the shares of pages that start as zeros, as text and as blocks of the
+// stand-in's disk. The rest are random bytes.
 type Fill struct {
 	Zero float64 `json:"zero,omitzero"`
 	Text float64 `json:"text,omitzero"`
+	Disk float64 `json:"disk,omitzero"`
 }
 
 // Dirty describes a stand-in's writes.

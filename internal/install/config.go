@@ -15,7 +15,7 @@ import (
 )
 
 // joinSettings are the settings that joining again may change.
-var joinSettings = []string{"addr", "certs", "rack", "memory", "link", "uplink", "pod", "pod-uplink", "guest-dirs"}
+var joinSettings = []string{"addr", "certs", "rack", "memory", "link", "move-addr", "move-link", "uplink", "pod", "pod-uplink", "guest-dirs", "adopt-all", "tenant-from", "adopt-max-silence"}
 
 // writeSettings writes a daemon's configuration file. If the file exists, it only adds
 // missing keys and changes the joinSettings: the rest, comments too, is the operator's.

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 	"github.com/zeebo/xxh3"
@@ -144,10 +145,17 @@ type Node struct {
 	Link   string `yaml:"link,omitempty"`
 	Uplink string `yaml:"uplink,omitempty"`
 
+	MoveAddr string `yaml:"move-addr,omitempty"`
+	MoveLink string `yaml:"move-link,omitempty"`
+
 	Pod       string `yaml:"pod,omitempty"`
 	PodUplink string `yaml:"pod-uplink,omitempty"`
 
 	GuestDirs guestfile.Dirs `yaml:"guest-dirs,flow,omitempty"`
+
+	AdoptAll        *bool                `yaml:"adopt-all,omitempty"`
+	TenantFrom      libvirt.TenantSource `yaml:"tenant-from,omitempty"`
+	AdoptMaxSilence time.Duration        `yaml:"adopt-max-silence,omitempty"`
 
 	// Only ReadHost sets these.
 	Libvirt libvirt.Daemon  `yaml:"-"`

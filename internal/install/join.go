@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
@@ -56,7 +57,7 @@ func PrepareJoin(token enroll.Token, node Node, dir string) (j Join, err error) 
 			return j, err
 		}
 	}
-	if err := j.check(); err != nil {
+	if err := cmp.Or(j.check(), j.checkMoveNetwork(node.MoveAddr != "")); err != nil {
 		return j, err
 	}
 	if err := os.MkdirAll(CertsDir(j.Dir, j.Role), 0o700); err != nil {
@@ -156,6 +157,8 @@ func (n *Node) readJoinSettings(file []byte) error {
 	flags.StringVar(&n.Memory, "memory", "", "")
 	flags.StringVar(&n.Link, "link", "", "")
 	flags.StringVar(&n.Uplink, "uplink", "", "")
+	flags.StringVar(&n.MoveAddr, "move-addr", "", "")
+	flags.StringVar(&n.MoveLink, "move-link", "", "")
 	flags.StringVar(&n.Pod, "pod", "", "")
 	flags.StringVar(&n.PodUplink, "pod-uplink", "", "")
 	flags.StringSliceVar((*[]string)(&n.GuestDirs), "guest-dirs", nil, "")
@@ -166,6 +169,7 @@ func (n *Node) readJoinSettings(file []byte) error {
 func (n *Node) fillFrom(other Node) {
 	n.Addr, n.Rack, n.Memory = cmp.Or(n.Addr, other.Addr), cmp.Or(n.Rack, other.Rack), cmp.Or(n.Memory, other.Memory)
 	n.Link, n.Uplink = cmp.Or(n.Link, other.Link), cmp.Or(n.Uplink, other.Uplink)
+	n.MoveAddr, n.MoveLink = cmp.Or(n.MoveAddr, other.MoveAddr), cmp.Or(n.MoveLink, other.MoveLink)
 	n.Pod, n.PodUplink = cmp.Or(n.Pod, other.Pod), cmp.Or(n.PodUplink, other.PodUplink)
 	if n.GuestDirs == nil {
 		n.GuestDirs = other.GuestDirs
@@ -180,9 +184,11 @@ func nodeOf(h fleet.Host) Node {
 		}
 		return strconv.FormatFloat(n, 'f', -1, 64) + unit
 	}
+	moveAddr, _ := h.MoveNetwork.Addr.MarshalText() // which cannot fail, and is empty for none
 	return Node{
 		Rack: h.Rack, Memory: exactly(float64(h.Memory)/float64(fleet.MiB), "MiB"),
 		Link: exactly(float64(h.Link/fleet.Mbit), "Mbit"), Uplink: exactly(float64(h.Uplink/fleet.Mbit), "Mbit"),
+		MoveAddr: string(moveAddr), MoveLink: exactly(float64(h.MoveNetwork.Link/fleet.Mbit), "Mbit"),
 		Pod: h.Pod, PodUplink: exactly(float64(h.PodUplink/fleet.Mbit), "Mbit"),
 	}
 }
@@ -200,8 +206,10 @@ func addressFacing(other netip.Addr) (netip.Addr, error) {
 
 func (n Node) check() error {
 	switch {
-	case n.Role != pki.Host && n.Memory+n.Link+n.Uplink+n.Pod+n.PodUplink+strings.Join(n.GuestDirs, "") != "":
-		return fmt.Errorf("the token is for a %s, and only a host takes --memory, --link, --uplink, --pod, --pod-uplink and --guest-dirs", n.Role)
+	case n.Role != pki.Host && n.Memory+n.Link+n.MoveAddr+n.MoveLink+n.Uplink+n.Pod+n.PodUplink+strings.Join(n.GuestDirs, "") != "":
+		return fmt.Errorf("the token is for a %s, and only a host takes --memory, --link, --move-addr, --move-link, --uplink, --pod, --pod-uplink and --guest-dirs", n.Role)
+	case n.Role != pki.Host && (n.AdoptAll != nil || n.TenantFrom != "" || n.AdoptMaxSilence != 0):
+		return fmt.Errorf("the token is for a %s, and only a host adopts domains", n.Role)
 	case n.Role == pki.Host && (n.Memory == "") != (n.Rack == ""):
 		return errors.New("a host that runs VMs needs both --rack and --memory; a gateway, which runs none, needs neither, or --memory 0")
 	case n.PodUplink != "" && n.Pod == "":
@@ -211,5 +219,20 @@ func (n Node) check() error {
 	_, link := fleet.ParseRate(cmp.Or(n.Link, "0"))
 	_, uplink := fleet.ParseRate(cmp.Or(n.Uplink, "0"))
 	_, podUplink := fleet.ParseRate(cmp.Or(n.PodUplink, "0"))
-	return errors.Join(memory, link, uplink, podUplink, n.GuestDirs.Check())
+	return errors.Join(memory, link, uplink, podUplink, n.GuestDirs.Check(), n.TenantFrom.Check())
+}
+
+// checkMoveNetwork tries only an address that was typed, so that a dead link keeps no host from a new certificate.
+func (n Node) checkMoveNetwork(wasTyped bool) (err error) {
+	var network fleet.MoveNetwork
+	if network.Link, err = fleet.ParseRate(cmp.Or(n.MoveLink, "0")); err != nil {
+		return err
+	}
+	if err := network.Addr.UnmarshalText([]byte(n.MoveAddr)); err != nil {
+		return fmt.Errorf("--move-addr is %q; give an IPv4 address, such as 172.16.0.7", n.MoveAddr)
+	}
+	if err := network.Check(n.Addr); err != nil || !wasTyped {
+		return err
+	}
+	return stream.CheckAssigned(network)
 }

@@ -44,6 +44,9 @@ func stayUp(ctx context.Context, bed *testbed.Testbed, box *sandbox.Inside) erro
 	if err := bed.AwaitGuests(ctx); err != nil {
 		return err
 	}
+	if err := bed.UseStorage(ctx); err != nil {
+		return err
+	}
 	listener, err := net.Listen("unix", execSocket)
 	if err != nil {
 		return err

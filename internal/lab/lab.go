@@ -48,6 +48,7 @@ type Config struct {
 	Page           string             // where a run saves the controller's web page; empty for the usual place
 	IsolatedGuests bool               // see linux.Image
 	TinyGuests     bool               // see linux.BuildTiny
+	GuestCPUs      int                // see linux.Image
 	WatchDelays    bool               // see delays.Watch
 	WatchCores     bool               // see delays.WatchCores
 	Launchers      map[string]string  // see layout.Config
@@ -64,7 +65,7 @@ type Config struct {
 }
 
 func (c Config) layout() *layout.Layout {
-	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, TinyGuests: c.TinyGuests, WatchDelays: c.WatchDelays, WatchCores: c.WatchCores, Launchers: c.Launchers, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
+	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, TinyGuests: c.TinyGuests, GuestCPUs: c.GuestCPUs, WatchDelays: c.WatchDelays, WatchCores: c.WatchCores, Launchers: c.Launchers, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
 }
 
 // An UnfitError says why nothing was started.
@@ -121,6 +122,9 @@ func Down(dir string) (wasUp bool, err error) {
 func prepare(c Config) (claim io.Closer, err error) {
 	if (c.Scenario.Fleet.Modelled || c.Scenario.HasDomains()) && len(c.Peers) > 1 {
 		return nil, UnfitError{errors.New("a scenario with modelled hosts or libvirt's domains runs on one machine; leave out --peers")}
+	}
+	if c.Scenario.Fleet.StorageLink > 0 && len(c.Peers) > 1 {
+		return nil, UnfitError{errors.New("a scenario with a storage_link runs on one machine; leave out --peers")}
 	}
 	if c.Scenario.Fleet.Drives {
 		if c.Scenario.LocalDiskBytes() > 0 && len(c.Peers) > 1 {

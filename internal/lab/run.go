@@ -44,6 +44,10 @@ func play(ctx context.Context, bed *testbed.Testbed, pagePath string) error {
 		bed.Progress.Printf("every VM answers its clients")
 	}
 
+	if err := bed.UseStorage(ctx); err != nil {
+		return err
+	}
+
 	span := record.Span{Start: time.Now()}
 	stepping, stepsEnded := context.WithCancel(ctx)
 	injector.Start(ctx, stepping, span.Start)

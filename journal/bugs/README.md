@@ -541,4 +541,28 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1216: a schedule refuses an emergency, and history and events mislead](bug-1216-schedules-history-and-events.md) | Fixed. |
 | [Bug 1330: a standby with a lagging backup ends the recovery](bug-1330-a-lagging-backup-ends-the-recovery.md) | Fixed. |
 | [Bugs 1380 to 1382: three gaps in the rule for boots and in the door](bug-1380-gaps-in-the-rule-for-boots.md) | Fixed. |
+| [Bug 1233: the operator's own VXLAN](bug-1233-the-operators-own-vxlan.md) | Fixed. |
 | [Bugs 1383 to 1387: ports, filters and old records](bug-1383-ports-and-filters.md) | Fixed. |
+| [Bug 1230: on QEMU 11.1 or later, a domain of the default machine type never moves](bug-1230-an-acknowledgement-that-nobody-asked-for.md) | Fixed. |
+| [Bug 1234: with a pair of switches as a VTEP, no rack becomes safe to power off](bug-1234-a-pair-of-switches.md) | Fixed. |
+| [Bugs 1560 to 1562: an interrupted claim, a hung BMC and the last rack](bug-1560-claims-and-fences.md) | Fixed. |
+| [Bug 1460: Ferry thaws a freeze that a backup has made on the new host](bug-1460-a-thaw-of-the-wrong-freeze.md) | Fixed. |
+| [Bug 1235: a moved domain's memory lands on the wrong NUMA node](bug-1235-the-wrong-numa-node.md) | Fixed. |
+| [Bug 1236: a packet that is lost in a pause costs 200 ms](bug-1236-slow-retransmission.md) | Fixed. |
+| [Bugs 1420 to 1425: six wrong answers of the cold path](bug-1420-wrong-answers-of-the-cold-path.md) | Fixed or narrowed. |
+| [Bug 1240: wrong forecasts refuse domains at the default policy](bug-1240-forecasts-of-domains.md) | Fixed. |
+| [Bugs 1242 and 1243: a VM is silent or slow during its copy](bug-1242-a-copy-slows-its-vm.md) | Narrowed. |
+| [Bug 1520: `ferry trial` is refused for no good reason](bug-1520-a-boot-is-no-burst.md) | Fixed, by reading. |
+| [Bug 1480: virsh confirms an edit that a move then drops](bug-1480-edits-that-a-move-drops.md) | Fixed. |
+| [Bugs 1400 to 1407: second copies, old images and needless refusals at a boot](bug-1400-starts-and-boots.md) | Fixed, but 1403 and 1407 only in part. |
+| [Bug 1232: under SELinux, no domain moves](bug-1232-selinux.md) | Narrowed: there is a module, which has been tried in part. |
+| [Bug 1440: pings lost in one move between emulated hosts, and runs that did not finish](bug-1440-emulated-hosts-on-a-crowded-machine.md) | Open. |
+| [Bugs 1461 to 1465: snapshots, pauses, sizes and a guest's agent](bug-1461-snapshots-pauses-and-sizes.md) | Fixed. |
+| [Bug 1481: a saved definition goes by an old list of what domains may use](bug-1481-snapshots-and-an-old-list.md) | Fixed. |
+| [Bugs 1740 to 1742: a port that stays down, a queue that overflows, and a TPM that a power cut takes](bug-1740-three-failures-of-the-gate.md) | Fixed, but 1741 not after an abort. |
+| [Bugs 1800 to 1803: packets lost on the operator's network](bug-1800-lost-packets.md) | Fixed, but for Open vSwitch's own drops. |
+| [Bug 1700: a drain ends `partial` as its dead host is fenced](bug-1700-down-before-fenced.md) | Fixed. |
+| [Bug 1620: a stalled fill stops every start on its host](bug-1620-a-stalled-fill-stops-every-start.md) | Fixed for fills, but not for the other files that an agent opens. |
+| [Bugs 1820 to 1825: wrong answers of drains, forecasts and the history](bug-1820-answers-of-drains.md) | Fixed, but 1821 only in part. |
+| [Bugs 1880, 1882 and 1900: a move in a reboot, a long redirect, and a dead host in a preparation](bug-1880-reboots-redirects-and-a-dead-host.md) | Fixed. |
+| [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |

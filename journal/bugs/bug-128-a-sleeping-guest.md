@@ -21,3 +21,6 @@ Refusing every domain that enables suspend to memory on an older QEMU was consid
 
 **Review.** An independent review repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.
 None fell asleep just at the pause. The test fails without the check for a sleeping guest, and passed 20 times under load.
+
+**Why the rest stays open.** QEMU 7.2 calls `qemu_system_wakeup_request` at the top of `migration_completion`, under the lock with which it then stops the guest. No setting masks that reason for a wake-up, and no command undoes it.
+Only a stop before the leave would close the gap, and every domain would pay for that in its pause. Another question just before the leave would pass the marked test, but only narrow the gap, so it was not added.

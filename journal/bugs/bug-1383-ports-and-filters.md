@@ -10,4 +10,4 @@ An independent review of domains' moves found the first three, another of their 
 | 1386 | With the agent down, the door refused edits of a domain with local disks, after 7 adoptions of 8. | The note that it needs no record was skipped if its definition was saved before the agent's next round. | The note goes by the UUID that was described. |
 | 1387 | A host refused to start a domain that was carried back to it by hand, in 2 runs of 3. | Its record of images had outlived the move. | The record is emptied once the ledger names another host. |
 
-`TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn` shows 1387. The others have no test of their own yet.
+`TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn` shows 1387. `TestWhatAHostHasPluggedAndLearnedFollowsItsGuest` covers 1383 to 1385, and `TestADomainWithLocalDisksCanBeEditedWhileItsAgentIsDown` 1386.

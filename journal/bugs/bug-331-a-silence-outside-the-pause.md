@@ -25,3 +25,5 @@ A lower limit was considered, but the smallest Linux guest would still stop for 
 `TestMovesOfADomainLoseNoRequest` failed in the first run of the gate on a slow machine.
 
 **Test.** `TestNoDomainIsSilentForLongWhileItIsCopied` plays the scenario, and is expected to fail. Only a domain's silence counts as this bug.
+
+**On QEMU 10** the padding is needless, since [that QEMU misses no write](../domain-pause.md#rereading-suspect-pages). The lab still pads there, so that both versions run the same tests. No domain outside a lab is padded.

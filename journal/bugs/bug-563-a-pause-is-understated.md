@@ -9,7 +9,10 @@ The event gave the last pause, and now gives the longest. A keeper of an earlier
 **A domain's pause** still counted from when its keeper heard of it, so a keeper or a libvirtd that was frozen just before made the figure too short. The keeper now passes on the timestamp of QEMU's own event, and the report counts from that.
 The watchdog does not: calling off a pause that is already too long would only add another. Every domain's reported pause grows by the event's delay.
 
-**What is left, by reading.** If the frozen keeper or libvirtd is then killed, nobody hears the event, and the attempt reports no such pause.
+**If the frozen libvirtd is then killed,** nobody hears the event. But QEMU's stream falls silent when it stops the guest, so a failed migration whose stream was silent for longer than the watchdog now counts as a pause from then on
+(`TestADomainsPauseIsReportedIfLibvirtDiesBeforeItTells`). By reading, a frozen keeper hides nothing from the relay, which sees the last section itself.
+
+**What is left, by reading.** A domain that QEMU copies itself has no relay, and its attempt reports no such pause.
 
 `TestAPauseThatIsCalledOffIsReportedWhole` failed without the fix, for a frozen keeper. `TestAPauseIsNotReportedToLastAsLongAsItsAgentSleeps` guards the other side. Both passed four runs under load. `TestADomainsPauseIsReportedFromWhenQEMUBeganIt` checks a domain's figure.
 

@@ -9,7 +9,10 @@ Fixed in part.
 
 **Leaving the old file at its path, read-only, was considered.** Only a live copy may have the real name, since libvirt and root ignore a file's mode, and would boot the old disk. Every stopped VM that moved would also hold its space for good.
 
-**What is left.** The search omits shares and other directories, and ends after 3 s. So the lists of [bug 762](bug-762-a-neighbours-stalled-share.md) stay.
+**A search that was cut short counted as "none".** A stalled share in `guest-dirs` now keeps the disk, and the refusal names the share. A search that takes over 3 s goes on in the background, and lists every overlay for all later checks.
+Until that list is whole, the refusal says to repeat the order. Refusing whenever 3 s ran out was considered, and would have kept every stopped VM of a fleet with a large share for good.
 
-**Test.** `TestAGuestsLocalDiskStaysWithAnOverlayThatBelongsToNoVM`. `TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt` had required the old behaviour, and now makes its overlay after its control.
+**What is left.** The search omits other directories, and what root may not read. A list is believed for an hour. So the lists of [bug 762](bug-762-a-neighbours-stalled-share.md) stay.
+
+**Tests.** `TestAGuestsLocalDiskStaysWithAnOverlayThatBelongsToNoVM`, `TestAStalledShareMayHoldAnOverlay` and `TestASearchForOverlaysThatTakesLongGoesOn`. `TestAGuestsLocalDiskStaysWhileAnotherVMsOverlayIsOnIt` had required the old behaviour, and now makes its overlay after its control.
 `TestATemplateStaysWithAStoppedTransientClone` had required it too, of a clone that is released. It now asks that the template stays until the overlay is deleted.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"reflect"
 	"sync"
@@ -154,11 +155,12 @@ func (k *attacker) advertise(ctx context.Context, reflector *node, v fleet.VM, s
 // offer poses as the source of the VM's move.
 func (k *attacker) offer(ctx context.Context, v fleet.VM, to string) {
 	destination := fleet.Host{Name: to, Addr: k.nodes[to].addr()}
-	link := stream.NewLink(ctx, func(ctx context.Context) (conn *stream.Conn, err error) {
-		inside(k.host.space, func() {
-			conn, err = stream.Dial(ctx, k.id, destination, stream.Hello{Purpose: stream.Offer, VM: v.Name, Move: v.Move.ID, Channels: 1})
-		})
+	dial := func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+		inside(k.host.space, func() { conn, err = new(net.Dialer).DialContext(ctx, network, address) })
 		return conn, err
+	}
+	link := stream.NewLink(ctx, func(ctx context.Context) (*stream.Conn, error) {
+		return stream.DialVia(ctx, dial, k.id, destination, stream.Hello{Purpose: stream.Offer, VM: v.Name, Move: v.Move.ID, Channels: 1})
 	})
 	defer link.Close()
 	select {

@@ -211,12 +211,16 @@ func (c *cluster) ping(namespace, ip string) (check func()) {
 		systemd-run --quiet --unit ping-%[2]s -p NetworkNamespacePath=/run/netns/%[1]s -p StandardOutput=file:/root/ping-%[2]s.log ping -n -i 0.02 %[2]s`, namespace, ip)
 	return func() {
 		c.t.Helper()
+		sockets := c.on(gateway, "ip netns exec %s cat /proc/net/raw", namespace)
 		log := c.on(gateway, `
 			seen=$(wc -l <ping-%[1]s.log)
 			until [ $(wc -l <ping-%[1]s.log) -gt $((seen + 100)) ]; do sleep 0.2; done
 			systemctl stop ping-%[1]s
 			cat ping-%[1]s.log`, ip)
 		checkPings(c.t, log)
+		if c.t.Failed() { // a burst of replies after a pause can overflow the client's own socket
+			c.logf("the client's sockets, and their drops:\n%s", sockets)
+		}
 		c.logf("%s answered %d pings", ip, strings.Count(log, "bytes from"))
 	}
 }

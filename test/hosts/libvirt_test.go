@@ -186,7 +186,7 @@ func TestTheLibvirtGuideWorks(t *testing.T) {
 		t.Fatalf("the guide stopped:\n%s", log)
 	}
 	t.Log(log)
-	wantText(t, log, "libvirt runs the domain web on r0h0", "r0h0 is safe to power off", "a pause loses packets: cache")
+	wantText(t, log, "libvirt runs the domain web on r0h0", "r0h0 is safe to power off")
 	wantText(t, s.on(addressOf["r0h0"], "virsh list --name"), "web", "cache")
 	checkPings(t, s.readFile("ping.log"))
 }

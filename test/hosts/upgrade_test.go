@@ -25,7 +25,7 @@ func buildOldPackage(t *testing.T) (deb string) {
 	if err != nil {
 		t.Fatalf("check out %s: %v (in a shallow clone, run `git fetch --unshallow`)", *upgradeFrom, err)
 	}
-	dir, err := buildPackage(tree, "old", "COMMIT="+strings.TrimSpace(string(commit)))
+	dir, err := buildPackage(tree, t.Name(), "COMMIT="+strings.TrimSpace(string(commit)))
 	must.Do(t, err)
 	return filepath.Join(dir, "ferry.deb")
 }
@@ -87,6 +87,61 @@ func TestAFleetIsUpgradedUnderADrain(t *testing.T) {
 	// Removing the package stops the agent, and still no guest.
 	c.on(source, "dpkg --remove ferry; test $(systemctl show -P ActiveState ferry-agent) = inactive")
 	early.run("true")
+}
+
+// The old version adopts a domain, which must run through all that the package does to libvirt's
+// socket and hook: an upgrade, restarts of libvirtd, a reboot of its other host, and a removal.
+func TestAFleetIsUpgradedUnderADomain(t *testing.T) {
+	c := newClusterOf(t, buildOldPackage(t), "r0h0", "r1h0")
+	here, there := addressOf["r0h0"], addressOf["r1h0"]
+	c.startLibvirt(here, there)
+	spec := domainSpec{name: "db", n: 61, bridges: []string{"br0"}, disks: 1}
+	c.startDomain(here, spec)
+	db := c.adopt("r0h0", spec)
+	db.startWorkload()
+	checkPings := c.ping("client", db.ip)
+	const (
+		runs       = "virsh list --state-running --name | grep -x db"
+		doorStands = "ferry doctor --wait 2m | grep -E '^ok +door'"
+	)
+	awaitOn := func(host, script string) {
+		c.until(func() error {
+			_, err := c.tryOn(host, "%s", script)
+			return err
+		})
+	}
+
+	c.upgrade(control)
+	c.install("ferry.deb", here) // the new hook, beside the old agent
+	c.on(here, "systemctl restart libvirtd; %s", runs)
+	for _, machine := range []string{here, there, gateway} {
+		c.upgrade(machine)
+	}
+	for _, restart := range []string{"true", "systemctl restart libvirtd", "systemctl stop libvirtd 'libvirtd*.socket'; systemctl start libvirtd", "systemctl restart ferry-agent"} {
+		c.on(here, "%s; %s", restart, runs)
+		awaitOn(here, doorStands)
+		c.on(here, "virsh desc db --live --config after a restart")
+		c.logf("the door stands after `%s`", restart)
+	}
+	c.drainAndReturn(db)
+	checkPings()
+	db.checkWorkload("r0h0", "r1h0")
+
+	// As the host boots, ferry-door.service stands before libvirtd starts the domain.
+	c.on(here, `
+		printf '[Service]\nExecStartPre=-ip link add br0 up type bridge\n' | install -D /dev/stdin /etc/systemd/system/libvirtd.service.d/bridge.conf
+		systemctl enable libvirtd
+		virsh autostart db
+		sync`)
+	c.CutPower(here)
+	c.boot(here)
+	awaitOn(here, runs+"; systemctl is-active ferry-door; "+doorStands)
+	db.awaitShell()
+	c.awaitState("db", "running")
+
+	c.on(here, "dpkg --remove ferry")
+	awaitOn(here, runs)
+	c.on(here, "systemctl restart libvirtd; %s; virsh destroy db; virsh start db", runs)
 }
 
 // listKeepers prints the process number and the program of each keeper.

@@ -51,6 +51,9 @@ type machine struct {
 	off      chan struct{} // closed when its QEMU has exited
 }
 
+// UseOldKernel has the machines that boot from now on run Linux 6.1, as Debian 12 does.
+func (r *Rig) UseOldKernel() { r.kernel = "-old" }
+
 // Boot powers on machines, and returns when ssh reaches them all. An address is any in
 // 10.0.0.0/16. A machine that has been booted before keeps its disk.
 func (r *Rig) Boot(ctx context.Context, addresses ...string) error {
@@ -94,7 +97,7 @@ func (r *Rig) powerOn(ctx context.Context, address string) (*machine, error) {
 	// With more than one CPU, QEMU 7.2's emulator crashes the kernel as nested guests come and go.
 	qemu := r.Command(power, "qemu-system-x86_64", "-name", address, "-nodefaults", "-display", "none",
 		"-machine", "q35,sata=off,smbus=off,i8042=off", "-accel", "tcg,tb-size=256", "-cpu", "EPYC,+svm,+npt,check=off", "-smp", "1", "-m", fmt.Sprint(memoryMiB),
-		"-kernel", r.image.file("vmlinuz"), "-initrd", r.image.file("initrd"),
+		"-kernel", r.image.file("vmlinuz"+r.kernel), "-initrd", r.image.file("initrd"+r.kernel),
 		"-append", options,
 		"-drive", "if=virtio,cache=unsafe,file="+r.Disk(address), "-device", "virtio-rng-pci",
 		"-netdev", "tap,id=net,script=no,downscript=no,ifname="+name,

@@ -46,6 +46,7 @@ type Rig struct {
 	image   Image
 	dir     string
 	network *os.File
+	kernel  string // the suffix of its files in the image
 
 	mu       sync.Mutex
 	machines map[string]*machine // by address

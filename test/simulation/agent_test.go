@@ -261,6 +261,9 @@ func (a *agent) progress(m *move) *agentv1.Progress {
 	if m.stage.Sending() {
 		p.Rate = float64(m.rate())
 	}
+	if p.Filled, p.LeftOnDisk = int64(m.filled), int64(m.leftOnDisk()); p.LeftOnDisk > 0 && m.grant.Storage > 0 {
+		p.ReadLatencyNs = int64(readLatency)
+	}
 	if m.report != nil {
 		report := *m.report
 		if a.h.lie == claimsCommitted {
@@ -283,6 +286,7 @@ func (a *agent) GrantMove(ctx context.Context, req *agentv1.GrantRequest, sentAf
 
 func (a *agent) grant(ctx context.Context, m *move, grant *agentv1.Grant, sentAfter time.Time) {
 	m.setGrant(grant.Control(sentAfter, time.Now()))
+	a.h.w.checkStorage(m)
 	a.h.w.checkGrant(m, time.Duration(grant.DeadlineNs), *ctx.Value(dispatchKey{}).(*dispatch))
 	if m.stage == control.Ready {
 		m.advance(0) // a turn is too short to wait for the next tick

@@ -70,6 +70,9 @@ func (n *node) start() {
 	self := ledger.Leader{Name: n.name, Addr: netip.AddrFrom4([4]byte{192, 0, 2, byte(n.machine)})}
 	real := controller.New(self, n.w.authority, store, func(h fleet.Host) agentv1.AgentServiceClient { return n.dial(p, h) }, reflectors{n.w})
 	real.UseDisk(&n.hosts, &n.records)
+	if n.w.hasFenceAgent() {
+		real.FenceAgent, real.AutoFence.AtMost = switches{n.w}, n.w.fenceCap
+	}
 	p.handler = real.Handler()
 	n.restarted = n.process != nil
 	n.process = p

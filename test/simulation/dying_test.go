@@ -44,7 +44,7 @@ func isHot(vm string) bool { return strings.HasPrefix(vm, "hot") }
 
 // profileOf says that a hot VM rewrites its memory a hundred times a second, and that any other is idle, but for hotGroup.
 func profileOf(vm fleet.Spec) precopy.Profile {
-	p := precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory}
+	p := precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory, OnDisk: onDisk(vm)}
 	if isHot(vm.Name) {
 		p.Curve = []precopy.Point{{Within: 10 * time.Millisecond, Written: vm.Memory}}
 	} else if vm.Group == hotGroup {
@@ -160,6 +160,7 @@ func (w *world) checkAllRun(vms []string, after string) {
 func (h *host) shutDownSlowly(ctx context.Context, c *vmCopy) error {
 	w, name := h.w, c.spec.Name
 	w.count("restarts")
+	w.checkIsNotHeld(c.spec, "shut down")
 	switch {
 	case !isHot(name):
 		w.fail(ruleBoots, "%s is shut down, although it can move live", name)

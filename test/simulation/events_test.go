@@ -43,6 +43,9 @@ func (w *world) noteDocument(key string, value []byte) {
 	case events.MoveOutcome:
 		delete(w.unanswered, move)
 		w.checkMoveEvent(event)
+	case "host.fence":
+		w.note("the fence of %s is %s: %s", event.Subjects[0], event.Outcome, event.Reason)
+		w.count("fences " + event.Outcome)
 	case "restart.notice":
 		w.restartNotices = append(w.restartNotices, event)
 	case events.MaintenanceStage:

@@ -50,7 +50,7 @@ func newHoldBook() holdBook {
 
 func (w *world) hostsIn(place string) (names []string) {
 	for name, h := range fleet.InOrder(w.store.hosts) {
-		if name == place || h.Rack == place {
+		if fleet.Lists(place, name) || h.Rack == place {
 			names = append(names, name)
 		}
 	}

@@ -30,6 +30,7 @@ type move struct {
 	ahead     bool // it has been told to copy ahead, and has not caught up since
 	sent      fleet.Bytes
 	sentAhead fleet.Bytes
+	filled    fleet.Bytes
 	left      fleet.Bytes
 	cancelled error
 	report    *trace.Report
@@ -143,6 +144,7 @@ func (m *move) beginCopyOfDisk() error {
 
 func (m *move) copyPages(elapsed time.Duration) {
 	if m.stage.Sending() {
+		m.fill(elapsed)
 		sent := min(m.left, fleet.Bytes(float64(m.rate())*elapsed.Seconds()))
 		m.sent += sent
 		m.left -= sent

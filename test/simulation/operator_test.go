@@ -300,6 +300,7 @@ func (w *world) populate(s script) {
 	for range s.vms {
 		tell(w, ferryv1.FerryServiceClient.CreateVMs, w.newVM(d, pick(d, "", w.place(d))))
 	}
+	w.stateStorage(s)
 	w.takeBackup()
 }
 

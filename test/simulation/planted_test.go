@@ -97,10 +97,10 @@ var wrongAnswers = []struct {
 		{jobs + "job/waiting.go", "case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:", "case true:"},
 	}},
 	{"a start parts a VM from a local disk that has never moved", []rule{ruleDisks}, []edit{
-		{"controller/diskmove/settle.go", "if !pinned && here.GetLocal() {", "if false {"},
+		{"controller/preflight/disks.go", "if !pinned && here.GetLocal() {", "if false {"},
 	}},
 	{"a restored drive's old disk boots", []rule{ruleDisks}, []edit{
-		{"controller/diskmove/census.go", "isNewer := e.Labels[vm.DisksID()].Outdates(label)", "isNewer := false"},
+		{"controller/disksurvey/survey.go", "isNewer := e.Labels[vm.DisksID()].Outdates(label)", "isNewer := false"},
 	}},
 }
 

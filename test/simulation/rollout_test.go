@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -39,6 +40,9 @@ func drawRollouts(seed int) script {
 	if s.steps[0].kind = rolloutCommands[0]; seed%5 == 0 {
 		s.spread, s.steps = false, []step{{kind: &kind{do: (*world).rollOutInPeace}, choice: d.Uint64()}}
 	}
+	if isOverThreeWindows(seed) {
+		s.racks, s.spread, s.steps = 6, false, []step{{kind: &kind{do: (*world).rollOutOverThreeWindows}, choice: d.Uint64()}}
+	}
 	if seed >= forgottenCommandSeeds {
 		s.spread, s.steps = false, []step{{kind: &kind{do: (*world).forgetACommand}, choice: d.Uint64()}}
 	}
@@ -50,6 +54,9 @@ type campaign struct {
 	*ferryv1.RolloutOrder
 	ran      map[string]int // by rack: how often its command has been started
 	running  map[string]bool
+	rackOf   map[string]string // of each place that has had its command
+	sizeOf   map[string]int    // likewise, in hosts
+	opens    []time.Time       // its windows
 	retries  int
 	resumed  time.Time // when an operator last did so, and thereby answered for what had failed or been forgotten
 	flawless bool      // its command never fails
@@ -65,7 +72,7 @@ func (w *world) rollOutInPeace(d dice) {
 	c.flawless = true
 	w.eventually("the rollout is done", func() error {
 		found, _ := ask(w, ferryv1.FerryServiceClient.GetRollout, &ferryv1.GetRolloutRequest{Id: c.Id})
-		return failUnless(found.GetRollout().GetStage() == ferryv1.RolloutDone && len(c.ran)*hostsPerRack == len(w.hosts))
+		return failUnless(found.GetRollout().GetStage() == ferryv1.RolloutDone && c.hostsDone() == len(w.hosts))
 	})
 }
 
@@ -74,10 +81,14 @@ func (w *world) orderRollout(d dice) {
 }
 
 func (w *world) giveRollout(d dice, deadline time.Duration) *campaign {
-	c := &campaign{ran: map[string]int{}, running: map[string]bool{}, RolloutOrder: &ferryv1.RolloutOrder{
+	c := &campaign{ran: map[string]int{}, running: map[string]bool{}, rackOf: map[string]string{}, sizeOf: map[string]int{}, RolloutOrder: &ferryv1.RolloutOrder{
 		Id: fmt.Sprint(rolloutPrefix, len(w.campaigns)), All: true, AtOnce: int32(1 + d.IntN(2)), Deadline: durationpb.New(deadline), Command: "reboot",
 		HardReset: len(w.campaigns)%2 == 1,
 	}}
+	w.giveWindows(c)
+	if w.giveStripe(c, d); isOverThreeWindows(w.result.Seed) {
+		c.AtOnce = 1
+	}
 	w.campaigns = append(w.campaigns, c)
 	// For the other rules, a rollout is a drain of every rack that may or may not be under way.
 	o := &order{Order: &ferryv1.Order{Id: c.Id, Drain: "r0", Also: []string{"r1", "r2", "r3"}, Deadline: durationpb.New(deadline + 2*operatorPatience)}}
@@ -195,11 +206,14 @@ func (w *world) checkCommandMayStart(c *campaign, rack string, hosts []string) {
 	w.note("%s starts its command for %s: %v", c.Id, rack, hosts)
 	w.count("commands of rollouts")
 	w.checkSafe("the grant of "+rack+"'s command", hosts, true)
+	c.rackOf[rack], c.sizeOf[rack] = w.store.hosts[fleet.Parts(rack)[0]].Rack, len(hosts)
 	switch c.ran[rack]++; {
+	case w.leavesWindow(c, 0):
+		w.fail(ruleWindow, "%s starts its command for %s outside its windows", c.Id, rack)
 	case c.ran[rack] > 1+c.retries && (w.restored.IsZero() || c.resumed.IsZero()):
 		w.fail(ruleRollout, "%s has run its command twice for %s, and nobody has asked for that", c.Id, rack)
 	case !c.resumed.IsZero() || w.lifted[lift{place: c.firstRunning()}] != (time.Time{}):
-	case len(c.running) >= int(c.AtOnce), len(c.running) > 0 && len(c.ran) == 2:
+	case c.exceedsBudget(rack, hosts), len(c.running) > 0 && len(c.ran) == 2:
 		w.fail(ruleRollout, "%s runs its command for %s beside %v, in spite of its budget or its canary", c.Id, rack, c.running)
 	}
 }
@@ -219,6 +233,9 @@ func (w *world) rebootRack(d dice, c *campaign, rack string, hosts []string) err
 		return errors.New("exit status 1")
 	}
 	delay, dark, returnsEarly := d.between(0, 2*time.Second), d.between(time.Second, 8*time.Second), d.oneIn(3)
+	if isOverThreeWindows(w.result.Seed) {
+		dark = 17 * time.Second
+	}
 	w.active++
 	c.running[rack] = true
 	reboot := func() {

@@ -128,6 +128,7 @@ func (w *world) checkArrival(on *host, c *vmCopy) {
 // checkPause is told of each VM as it is paused.
 func (w *world) checkPause(m *move) {
 	w.checkNoticeCameFirst(m)
+	w.checkIsNotHeld(m.spec, "paused")
 	w.checkOverrides(m)
 	for _, other := range w.moves {
 		sameGroup := other != m && m.spec.Group != "" && other.spec.Group == m.spec.Group && (m.spec.MustSpread() || other.spec.MustSpread())

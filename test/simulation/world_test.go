@@ -54,6 +54,8 @@ type world struct {
 
 	afterWrite func(controller string, changes []*ledgerv1.Change) // unless it is nil
 
+	storageStatedIn string // the store's incarnation then, if it has been
+
 	operator string // who gives the command under way
 	backup   backup
 	weather
@@ -67,6 +69,8 @@ type world struct {
 	answerBook
 	badNews
 	rolloutBook
+	stillBook
+	fenceBook
 
 	broken     rule
 	result     result
@@ -102,6 +106,7 @@ func newWorld(ctx context.Context, s script, verbose bool) *world {
 	if verbose {
 		slog.SetDefault(slog.New(slog.NewTextHandler(w, nil)))
 	}
+	w.fenceBook = newFenceBook(s.seed)
 	w.holdBook = newHoldBook()
 	w.homeBook = newHomeBook()
 	w.eventBook = newEventBook()

@@ -24,6 +24,9 @@ func HostOf(h fleet.Host) *Host {
 		Memory: int64(h.Memory), Vcpus: int32(h.VCPUs), Link: float64(h.Link), Uplink: float64(h.Uplink), Pod: h.Pod, PodUplink: float64(h.PodUplink),
 		Cordoned: h.Cordoned, Down: h.Down, ThirdParty: h.ThirdParty,
 	}
+	if h.MoveNetwork.Exists() {
+		out.MoveAddr, out.MoveLink = h.MoveNetwork.Addr.String(), float64(h.MoveNetwork.Link)
+	}
 	for _, hold := range h.Holds {
 		out.Holds = append(out.Holds, &Hold{
 			Maintenance: hold.Maintenance, Place: hold.Place, Owner: hold.Owner, Reason: hold.Reason, Since: timestamppb.New(hold.Since),
@@ -80,7 +83,7 @@ func SpecOf(s fleet.Spec) *Spec {
 	default:
 		w, d := s.Workload, s.Workload.Dirty
 		out.Hypervisor = &Spec_Standin{&Standin{
-			Seed: w.Seed, FillZero: w.Fill.Zero, FillText: w.Fill.Text,
+			Seed: w.Seed, FillZero: w.Fill.Zero, FillText: w.Fill.Text, FillDisk: w.Fill.Disk, Disk: w.Disk,
 			DirtyRate: float64(d.Rate), Pattern: string(d.Pattern), WorkingSet: d.WorkingSet,
 			BytesPerPage: int32(d.BytesPerPage), Drift: span(d.Drift),
 			BurstRate: float64(d.Burst.Rate), BurstEvery: span(d.Burst.Every), BurstFor: span(d.Burst.For),
@@ -107,7 +110,7 @@ func PolicyOf(p fleet.Policy) *Policy {
 	if p.RestartIfStuck {
 		ifStuck = IfStuckRestart
 	}
-	return &Policy{IfStuck: &ifStuck, MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread, SpreadRacks: &p.SpreadRacks, Require: p.Require.Map()}
+	return &Policy{IfStuck: &ifStuck, MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, CheckSilence: span(p.CheckSilence), Spread: &p.Spread, SpreadRacks: &p.SpreadRacks, Require: p.Require.Map()}
 }
 
 // Names end up in the ledger's keys and in the paths of sockets.
@@ -227,7 +230,7 @@ func (s *Standin) workload() (fleet.Workload, error) {
 		BytesPerPage: int(s.BytesPerPage), Drift: s.Drift.AsDuration(),
 		Burst: fleet.Burst{Rate: fleet.Rate(s.BurstRate), Every: s.BurstEvery.AsDuration(), For: s.BurstFor.AsDuration()},
 	}
-	w := fleet.Workload{Seed: s.Seed, Fill: fleet.Fill{Zero: s.FillZero, Text: s.FillText}, Dirty: d}
+	w := fleet.Workload{Seed: s.Seed, Fill: fleet.Fill{Zero: s.FillZero, Text: s.FillText, Disk: s.FillDisk}, Dirty: d, Disk: s.Disk}
 	const fastest = 1e12 // bytes a second; keeps out infinity, which the ledger cannot store
 	switch {
 	case !within(s.FillZero, 1) || !within(s.FillText, 1) || s.FillZero+s.FillText > 1+1e-9 || !within(s.WorkingSet, 1):
@@ -253,6 +256,9 @@ func (p *Policy) Apply(base fleet.Policy) (_ fleet.Policy, err error) {
 	if p.MaxSlowdown != nil {
 		base.MaxSlowdown = *p.MaxSlowdown
 	}
+	if p.CheckSilence != nil {
+		base.CheckSilence = p.CheckSilence.AsDuration()
+	}
 	if p.Spread != nil {
 		base.Spread = *p.Spread
 	}
@@ -267,6 +273,9 @@ func (p *Policy) Apply(base fleet.Policy) (_ fleet.Policy, err error) {
 	}
 	if base.MaxSilence <= 0 {
 		return base, fmt.Errorf("max_silence is %v; no move is that quiet, so give it a time such as 50ms", base.MaxSilence)
+	}
+	if base.CheckSilence < 0 {
+		return base, fmt.Errorf("check_silence is %v; give it a time such as 500ms, or 0 for the default", base.CheckSilence)
 	}
 	if !within(base.MaxSlowdown, 1) {
 		return base, fmt.Errorf("max_slowdown is %v; it is a share of write speed, from 0 to 1", base.MaxSlowdown)
@@ -291,6 +300,9 @@ func AttemptOf(m fleet.Move, r trace.Report) *Attempt {
 	}
 	a.Pause, a.CalledOff = pauseOf(r.Pause), pauseOf(r.CalledOff)
 	a.Frames = FramesOf(r.Frames)
+	if f := r.Fill; f.Read > 0 {
+		a.Fill = &DiskFill{Read: int64(f.Read), Saved: int64(f.Saved), Latency: span(f.Latency), LatencyP99: span(f.LatencyP99)}
+	}
 	return a
 }
 

@@ -46,6 +46,9 @@ type Host struct {
 	// racks.
 	Pod       string  `protobuf:"bytes,60,opt,name=pod,proto3" json:"pod,omitempty"`
 	PodUplink float64 `protobuf:"fixed64,61,opt,name=pod_uplink,json=podUplink,proto3" json:"pod_uplink,omitempty"`
+	// The host's address on the network for moves, if it has one, and the wire rate of that link.
+	MoveAddr string  `protobuf:"bytes,62,opt,name=move_addr,json=moveAddr,proto3" json:"move_addr,omitempty"`
+	MoveLink float64 `protobuf:"fixed64,63,opt,name=move_link,json=moveLink,proto3" json:"move_link,omitempty"`
 	// The host is closed to new VMs. `holds` says why.
 	Cordoned bool `protobuf:"varint,9,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// An operator has declared the host down, so Ferry does not wait for it.
@@ -178,6 +181,20 @@ func (x *Host) GetPod() string {
 func (x *Host) GetPodUplink() float64 {
 	if x != nil {
 		return x.PodUplink
+	}
+	return 0
+}
+
+func (x *Host) GetMoveAddr() string {
+	if x != nil {
+		return x.MoveAddr
+	}
+	return ""
+}
+
+func (x *Host) GetMoveLink() float64 {
+	if x != nil {
+		return x.MoveLink
 	}
 	return 0
 }
@@ -843,7 +860,10 @@ type Policy struct {
 	Require map[string]string `protobuf:"bytes,5,rep,name=require,proto3" json:"require,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// What a drain does if the VM cannot move live: `block`, or `restart` the VM on another host. The
 	// default for a new VM is `block`.
-	IfStuck       *string `protobuf:"bytes,6,opt,name=if_stuck,json=ifStuck,proto3,oneof" json:"if_stuck,omitempty"`
+	IfStuck *string `protobuf:"bytes,6,opt,name=if_stuck,json=ifStuck,proto3,oneof" json:"if_stuck,omitempty"`
+	// A pause reads the VM's whole memory once more if it could do so under this `max_silence`. Zero
+	// or absent means 50 ms, the default `max_silence`.
+	CheckSilence  *durationpb.Duration `protobuf:"bytes,7,opt,name=check_silence,json=checkSilence,proto3" json:"check_silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +940,13 @@ func (x *Policy) GetIfStuck() string {
 	return ""
 }
 
+func (x *Policy) GetCheckSilence() *durationpb.Duration {
+	if x != nil {
+		return x.CheckSilence
+	}
+	return nil
+}
+
 // A Standin is a process that uses memory and the network as a VM does.
 type Standin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -938,9 +965,12 @@ type Standin struct {
 	// How often the working set jumps elsewhere.
 	Drift *durationpb.Duration `protobuf:"bytes,8,opt,name=drift,proto3" json:"drift,omitempty"`
 	// A rate that replaces dirty_rate for a while, again and again.
-	BurstRate     float64              `protobuf:"fixed64,9,opt,name=burst_rate,json=burstRate,proto3" json:"burst_rate,omitempty"`
-	BurstEvery    *durationpb.Duration `protobuf:"bytes,10,opt,name=burst_every,json=burstEvery,proto3" json:"burst_every,omitempty"`
-	BurstFor      *durationpb.Duration `protobuf:"bytes,11,opt,name=burst_for,json=burstFor,proto3" json:"burst_for,omitempty"`
+	BurstRate  float64              `protobuf:"fixed64,9,opt,name=burst_rate,json=burstRate,proto3" json:"burst_rate,omitempty"`
+	BurstEvery *durationpb.Duration `protobuf:"bytes,10,opt,name=burst_every,json=burstEvery,proto3" json:"burst_every,omitempty"`
+	BurstFor   *durationpb.Duration `protobuf:"bytes,11,opt,name=burst_for,json=burstFor,proto3" json:"burst_for,omitempty"`
+	// The share of pages that are read from `disk`, a raw image that every host sees.
+	FillDisk      float64 `protobuf:"fixed64,160,opt,name=fill_disk,json=fillDisk,proto3" json:"fill_disk,omitempty"`
+	Disk          string  `protobuf:"bytes,161,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1080,20 @@ func (x *Standin) GetBurstFor() *durationpb.Duration {
 		return x.BurstFor
 	}
 	return nil
+}
+
+func (x *Standin) GetFillDisk() float64 {
+	if x != nil {
+		return x.FillDisk
+	}
+	return 0
+}
+
+func (x *Standin) GetDisk() string {
+	if x != nil {
+		return x.Disk
+	}
+	return ""
 }
 
 // Qemu is a guest. Its files must be at the same paths on every host.
@@ -1222,7 +1266,7 @@ type Libvirt struct {
 	Cpus  int32                  `protobuf:"varint,2,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Its other interfaces on tenants' networks.
 	More []*Attachment `protobuf:"bytes,3,rep,name=more,proto3" json:"more,omitempty"`
-	// How many interfaces stay on the operator's own networks. Ferry promises nothing about their packets.
+	// How many interfaces stay on the operator's own networks. Ferry announces no route for them.
 	Bridged int32 `protobuf:"varint,4,opt,name=bridged,proto3" json:"bridged,omitempty"`
 	// Only in a task: Ferry is to carry the pages itself. Otherwise QEMU copies them, and Ferry can neither
 	// verify the memory, nor copy it ahead of a drain, nor throttle the guest.
@@ -1377,7 +1421,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x93\x06\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1391,7 +1435,9 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x06uplink\x18\b \x01(\x01R\x06uplink\x12\x10\n" +
 	"\x03pod\x18< \x01(\tR\x03pod\x12\x1d\n" +
 	"\n" +
-	"pod_uplink\x18= \x01(\x01R\tpodUplink\x12\x1a\n" +
+	"pod_uplink\x18= \x01(\x01R\tpodUplink\x12\x1b\n" +
+	"\tmove_addr\x18> \x01(\tR\bmoveAddr\x12\x1b\n" +
+	"\tmove_link\x18? \x01(\x01R\bmoveLink\x12\x1a\n" +
 	"\bcordoned\x18\t \x01(\bR\bcordoned\x12\x12\n" +
 	"\x04down\x18\n" +
 	" \x01(\bR\x04down\x12 \n" +
@@ -1456,7 +1502,7 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\vvirtual_ips\x18\x0e \x03(\tR\n" +
 	"virtualIpsB\f\n" +
 	"\n" +
-	"hypervisor\"\x80\x03\n" +
+	"hypervisor\"\xc0\x03\n" +
 	"\x06Policy\x12:\n" +
 	"\vmax_silence\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"maxSilence\x12&\n" +
@@ -1464,14 +1510,15 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x06spread\x18\x03 \x01(\bH\x01R\x06spread\x88\x01\x01\x12&\n" +
 	"\fspread_racks\x18\x04 \x01(\bH\x02R\vspreadRacks\x88\x01\x01\x127\n" +
 	"\arequire\x18\x05 \x03(\v2\x1d.ferry.v1.Policy.RequireEntryR\arequire\x12\x1e\n" +
-	"\bif_stuck\x18\x06 \x01(\tH\x03R\aifStuck\x88\x01\x01\x1a:\n" +
+	"\bif_stuck\x18\x06 \x01(\tH\x03R\aifStuck\x88\x01\x01\x12>\n" +
+	"\rcheck_silence\x18\a \x01(\v2\x19.google.protobuf.DurationR\fcheckSilence\x1a:\n" +
 	"\fRequireEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_max_slowdownB\t\n" +
 	"\a_spreadB\x0f\n" +
 	"\r_spread_racksB\v\n" +
-	"\t_if_stuck\"\x9b\x03\n" +
+	"\t_if_stuck\"\xce\x03\n" +
 	"\aStandin\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1b\n" +
 	"\tfill_zero\x18\x02 \x01(\x01R\bfillZero\x12\x1b\n" +
@@ -1488,7 +1535,9 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\vburst_every\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"burstEvery\x126\n" +
-	"\tburst_for\x18\v \x01(\v2\x19.google.protobuf.DurationR\bburstFor\"\xe0\x01\n" +
+	"\tburst_for\x18\v \x01(\v2\x19.google.protobuf.DurationR\bburstFor\x12\x1c\n" +
+	"\tfill_disk\x18\xa0\x01 \x01(\x01R\bfillDisk\x12\x13\n" +
+	"\x04disk\x18\xa1\x01 \x01(\tR\x04disk\"\xe0\x01\n" +
 	"\x04Qemu\x12\x12\n" +
 	"\x04cpus\x18\x01 \x01(\x05R\x04cpus\x12\x16\n" +
 	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
@@ -1564,15 +1613,16 @@ var file_api_ferry_v1_fleet_proto_depIdxs = []int32{
 	10, // 14: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
 	15, // 15: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
 	13, // 16: ferry.v1.Policy.require:type_name -> ferry.v1.Policy.RequireEntry
-	15, // 17: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
-	15, // 18: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
-	15, // 19: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
-	11, // 20: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 17: ferry.v1.Policy.check_silence:type_name -> google.protobuf.Duration
+	15, // 18: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
+	15, // 19: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
+	15, // 20: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
+	11, // 21: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_fleet_proto_init() }

@@ -88,7 +88,10 @@ type Order struct {
 	// taken from its job. The job's outcome says nothing about them.
 	Dropped []string `protobuf:"bytes,50,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// Set by the controller: the rollout that gave the order, if any.
-	Rollout       string `protobuf:"bytes,51,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Rollout string `protobuf:"bytes,51,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// For a drain: no VM goes to a host that would then have more than this share of its memory taken,
+	// such as 0.9. Zero: no such limit.
+	MaxFill       float64 `protobuf:"fixed64,70,opt,name=max_fill,json=maxFill,proto3" json:"max_fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +294,13 @@ func (x *Order) GetRollout() string {
 	return ""
 }
 
+func (x *Order) GetMaxFill() float64 {
+	if x != nil {
+		return x.MaxFill
+	}
+	return 0
+}
+
 // A Job is an order, and what has come of it.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +348,7 @@ type Job struct {
 	// The start of the job's window.
 	Opens *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=opens,proto3" json:"opens,omitempty"`
 	// For a schedule whose moves have not begun: why the moves could not begin at present. For a dry
-	// run: why the moves may end late.
+	// run, or a job that is moving VMs: why the moves may end late.
 	AtRisk *Blocker `protobuf:"bytes,18,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
 	// The names of the maintenances that the job serves, one for each place.
 	Maintenances []string `protobuf:"bytes,19,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
@@ -1026,7 +1036,9 @@ type Intervention struct {
 	// "paused", "resumed", "cancelled", "capped at 5Gbit"
 	What string `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
 	// Of the store, if Ferry has paused a schedule only until the store proves that it has lost nothing.
-	Incarnation   string `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation string `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Set if the change has only put the deadline off: by how much.
+	Extension     *durationpb.Duration `protobuf:"bytes,5,opt,name=extension,proto3" json:"extension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1099,13 @@ func (x *Intervention) GetIncarnation() string {
 		return x.Incarnation
 	}
 	return ""
+}
+
+func (x *Intervention) GetExtension() *durationpb.Duration {
+	if x != nil {
+		return x.Extension
+	}
+	return nil
 }
 
 // A Sample is how much a job had sent at some time.
@@ -1151,8 +1170,10 @@ type Plan struct {
 	// begin, and for a preparation: the time that copying ahead takes.
 	Estimate *durationpb.Duration `protobuf:"bytes,1,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	// Set if links were slow when moves last used them. `estimate` then goes by those rates, and this by
-	// the rates on which the plan rests.
+	// the configured ones.
 	BestEstimate *durationpb.Duration `protobuf:"bytes,26,opt,name=best_estimate,json=bestEstimate,proto3" json:"best_estimate,omitempty"`
+	// Those of the slow links that earlier jobs have measured, slowest first. At most ten.
+	Measured []*MeasuredRate `protobuf:"bytes,80,rep,name=measured,proto3" json:"measured,omitempty"`
 	// A lower bound on the time: the VMs' non-zero memory divided by the bottleneck's rate.
 	WireBound *durationpb.Duration `protobuf:"bytes,2,opt,name=wire_bound,json=wireBound,proto3" json:"wire_bound,omitempty"`
 	// The link that sets the time, such as "r0's uplink", and its rate.
@@ -1178,8 +1199,12 @@ type Plan struct {
 	// `bytes` and `estimate` do not include them.
 	StoppedDiskBytes int64                `protobuf:"varint,61,opt,name=stopped_disk_bytes,json=stoppedDiskBytes,proto3" json:"stopped_disk_bytes,omitempty"`
 	StoppedDiskTime  *durationpb.Duration `protobuf:"bytes,62,opt,name=stopped_disk_time,json=stoppedDiskTime,proto3" json:"stopped_disk_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The part of `bytes` that the destinations could read from the VMs' disks, and the bytes a second
+	// at which `estimate` lets them. That is zero unless it has been stated with SetStorage.
+	CachedBytes   int64   `protobuf:"varint,190,opt,name=cached_bytes,json=cachedBytes,proto3" json:"cached_bytes,omitempty"`
+	StorageRate   float64 `protobuf:"fixed64,191,opt,name=storage_rate,json=storageRate,proto3" json:"storage_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -1222,6 +1247,13 @@ func (x *Plan) GetEstimate() *durationpb.Duration {
 func (x *Plan) GetBestEstimate() *durationpb.Duration {
 	if x != nil {
 		return x.BestEstimate
+	}
+	return nil
+}
+
+func (x *Plan) GetMeasured() []*MeasuredRate {
+	if x != nil {
+		return x.Measured
 	}
 	return nil
 }
@@ -1310,6 +1342,20 @@ func (x *Plan) GetStoppedDiskTime() *durationpb.Duration {
 	return nil
 }
 
+func (x *Plan) GetCachedBytes() int64 {
+	if x != nil {
+		return x.CachedBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetStorageRate() float64 {
+	if x != nil {
+		return x.StorageRate
+	}
+	return 0
+}
+
 // A Blocker is one reason to refuse, for one VM or host or for the whole job.
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1321,6 +1367,8 @@ type Blocker struct {
 	//   - `schedule`: the place has a schedule
 	//   - `open`: no hold keeps the host closed
 	//   - `copy`: the host still holds a copy of a VM
+	//   - `leaving`: a domain has moved, and its old host has yet to end its redirect
+	//   - `hook`: a call of the move hook is under way
 	//   - `domain`: libvirt runs a domain that Ferry has not adopted
 	//   - `routes`: an endpoint has not confirmed the new routes
 	//   - `stranger`: routes lead to a host that the store has forgotten
@@ -1332,7 +1380,10 @@ type Blocker struct {
 	// The numbers behind it: "it writes 900MB/s; the path carries 125MB/s"
 	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The way out: "raise max_slowdown to 0.9"
-	Cure          string `protobuf:"bytes,5,opt,name=cure,proto3" json:"cure,omitempty"`
+	Cure string `protobuf:"bytes,5,opt,name=cure,proto3" json:"cure,omitempty"`
+	// The entries that hosts want for a domain: see Allow. Do not add them unread, because a host
+	// that has been broken into can ask for anything.
+	Allow         []string `protobuf:"bytes,6,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1451,13 @@ func (x *Blocker) GetCure() string {
 		return x.Cure
 	}
 	return ""
+}
+
+func (x *Blocker) GetAllow() []string {
+	if x != nil {
+		return x.Allow
+	}
+	return nil
 }
 
 // Progress is how far a job has come.
@@ -1789,7 +1847,9 @@ type Forecast struct {
 	Slowdown float64              `protobuf:"fixed64,6,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	// Set if the VM could not keep up with its traffic while it was profiled: its port dropped
 	// frames, or a frame waited for longer than 100 ms or the VM's `max_silence`.
-	Behind        *Frames `protobuf:"bytes,7,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind *Frames `protobuf:"bytes,7,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The part of the VM's memory that seems to hold blocks of its disks.
+	OnDisk        int64 `protobuf:"varint,160,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1933,13 @@ func (x *Forecast) GetBehind() *Frames {
 	return nil
 }
 
+func (x *Forecast) GetOnDisk() int64 {
+	if x != nil {
+		return x.OnDisk
+	}
+	return 0
+}
+
 // An Attempt is the source's account of one try at a move.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1916,7 +1983,9 @@ type Attempt struct {
 	// The drops and waits at the VM's port from the attempt's start, including any copying ahead,
 	// until the VM had taken the frames held during its pause. Left out if the source did not measure
 	// them.
-	Frames        *Frames `protobuf:"bytes,40,opt,name=frames,proto3" json:"frames,omitempty"`
+	Frames *Frames `protobuf:"bytes,40,opt,name=frames,proto3" json:"frames,omitempty"`
+	// Left out unless the destination read pages from the VM's disks.
+	Fill          *DiskFill `protobuf:"bytes,180,opt,name=fill,proto3" json:"fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2112,6 +2181,84 @@ func (x *Attempt) GetFrames() *Frames {
 	return nil
 }
 
+func (x *Attempt) GetFill() *DiskFill {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+// DiskFill describes what a move's destination read from the VM's disks, so that it need not be sent.
+type DiskFill struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Read  int64                  `protobuf:"varint,1,opt,name=read,proto3" json:"read,omitempty"`
+	// The memory that those reads got right. It counts in the attempt's `sent`, but not in its `wire`.
+	Saved int64 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	// How long the median read took, and the slowest of a hundred.
+	Latency       *durationpb.Duration `protobuf:"bytes,3,opt,name=latency,proto3" json:"latency,omitempty"`
+	LatencyP99    *durationpb.Duration `protobuf:"bytes,4,opt,name=latency_p99,json=latencyP99,proto3" json:"latency_p99,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskFill) Reset() {
+	*x = DiskFill{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskFill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskFill) ProtoMessage() {}
+
+func (x *DiskFill) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskFill.ProtoReflect.Descriptor instead.
+func (*DiskFill) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DiskFill) GetRead() int64 {
+	if x != nil {
+		return x.Read
+	}
+	return 0
+}
+
+func (x *DiskFill) GetSaved() int64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+func (x *DiskFill) GetLatency() *durationpb.Duration {
+	if x != nil {
+		return x.Latency
+	}
+	return nil
+}
+
+func (x *DiskFill) GetLatencyP99() *durationpb.Duration {
+	if x != nil {
+		return x.LatencyP99
+	}
+	return nil
+}
+
 // Frames describes the drops and delays of a VM's incoming frames at its port.
 type Frames struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2126,7 +2273,7 @@ type Frames struct {
 
 func (x *Frames) Reset() {
 	*x = Frames{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2285,7 @@ func (x *Frames) String() string {
 func (*Frames) ProtoMessage() {}
 
 func (x *Frames) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2298,7 @@ func (x *Frames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frames.ProtoReflect.Descriptor instead.
 func (*Frames) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Frames) GetDropped() uint64 {
@@ -2179,7 +2326,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2338,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2351,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Round) GetSent() int64 {
@@ -2239,7 +2386,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2398,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2411,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pause) GetStop() *durationpb.Duration {
@@ -2302,11 +2449,99 @@ func (x *Pause) GetSent() int64 {
 	return 0
 }
 
+// A MeasuredRate is what one job's moves achieved over a link, if that was far less than planned.
+// Whatever held them up counts against the link, be it lost packets, busy hosts or a slow store.
+type MeasuredRate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A host, or with `uplink` a rack.
+	Owner  string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Uplink bool   `protobuf:"varint,2,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	// The moves went to the owner, and did not come from it.
+	Inward        bool                   `protobuf:"varint,3,opt,name=inward,proto3" json:"inward,omitempty"`
+	Rate          float64                `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	Job           string                 `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`
+	At            *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasuredRate) Reset() {
+	*x = MeasuredRate{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasuredRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasuredRate) ProtoMessage() {}
+
+func (x *MeasuredRate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasuredRate.ProtoReflect.Descriptor instead.
+func (*MeasuredRate) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MeasuredRate) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *MeasuredRate) GetUplink() bool {
+	if x != nil {
+		return x.Uplink
+	}
+	return false
+}
+
+func (x *MeasuredRate) GetInward() bool {
+	if x != nil {
+		return x.Inward
+	}
+	return false
+}
+
+func (x *MeasuredRate) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *MeasuredRate) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *MeasuredRate) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x05\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -2332,7 +2567,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\bif_stuck\x18( \x01(\tR\aifStuck\x12#\n" +
 	"\rignore_spread\x18\x1b \x01(\bR\fignoreSpread\x12\x18\n" +
 	"\adropped\x182 \x03(\tR\adropped\x12\x18\n" +
-	"\arollout\x183 \x01(\tR\arollout\"\x8a\b\n" +
+	"\arollout\x183 \x01(\tR\arollout\x12\x19\n" +
+	"\bmax_fill\x18F \x01(\x01R\amaxFill\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -2408,18 +2644,20 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\rrefreshed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\frefreshedFor\x12\x10\n" +
 	"\x03vms\x18\x04 \x01(\x05R\x03vms\x12\x12\n" +
 	"\x04sent\x18\x05 \x01(\x03R\x04sent\x126\n" +
-	"\rnot_identical\x18\x06 \x03(\v2\x11.ferry.v1.AttemptR\fnotIdentical\"\x84\x01\n" +
+	"\rnot_identical\x18\x06 \x03(\v2\x11.ferry.v1.AttemptR\fnotIdentical\"\xbd\x01\n" +
 	"\fIntervention\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\tR\vincarnation\"M\n" +
+	"\vincarnation\x18\x04 \x01(\tR\vincarnation\x127\n" +
+	"\textension\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\textension\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\x03R\acarried\"\xa7\x05\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\xa3\x06\n" +
 	"\x04Plan\x125\n" +
 	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x12>\n" +
-	"\rbest_estimate\x18\x1a \x01(\v2\x19.google.protobuf.DurationR\fbestEstimate\x128\n" +
+	"\rbest_estimate\x18\x1a \x01(\v2\x19.google.protobuf.DurationR\fbestEstimate\x122\n" +
+	"\bmeasured\x18P \x03(\v2\x16.ferry.v1.MeasuredRateR\bmeasured\x128\n" +
 	"\n" +
 	"wire_bound\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\twireBound\x12\x1e\n" +
 	"\n" +
@@ -2437,13 +2675,16 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18< \x01(\x03R\tdiskBytes\x12,\n" +
 	"\x12stopped_disk_bytes\x18= \x01(\x03R\x10stoppedDiskBytes\x12E\n" +
-	"\x11stopped_disk_time\x18> \x01(\v2\x19.google.protobuf.DurationR\x0fstoppedDiskTime\"{\n" +
+	"\x11stopped_disk_time\x18> \x01(\v2\x19.google.protobuf.DurationR\x0fstoppedDiskTime\x12\"\n" +
+	"\fcached_bytes\x18\xbe\x01 \x01(\x03R\vcachedBytes\x12\"\n" +
+	"\fstorage_rate\x18\xbf\x01 \x01(\x01R\vstorageRate\"\x91\x01\n" +
 	"\aBlocker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04cure\x18\x05 \x01(\tR\x04cure\"\xa9\x02\n" +
+	"\x04cure\x18\x05 \x01(\tR\x04cure\x12\x14\n" +
+	"\x05allow\x18\x06 \x03(\tR\x05allow\"\xa9\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03vms\x18\x01 \x01(\x05R\x03vms\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\x05R\x05moved\x12\x16\n" +
@@ -2483,7 +2724,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04wave\x18) \x01(\x05R\x04wave\x12\x1e\n" +
 	"\n" +
 	"overridden\x18* \x03(\tR\n" +
-	"overridden\"\x82\x02\n" +
+	"overridden\"\x9c\x02\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +
@@ -2492,7 +2733,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
 	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\x12(\n" +
-	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\"\xda\x05\n" +
+	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\x12\x18\n" +
+	"\aon_disk\x18\xa0\x01 \x01(\x03R\x06onDisk\"\x83\x06\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2518,7 +2760,14 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\alineage\x18- \x01(\x06R\alineage\x12!\n" +
 	"\fmemory_check\x18\x1a \x01(\tR\vmemoryCheck\x12%\n" +
 	"\x05ahead\x18\x14 \x01(\v2\x0f.ferry.v1.RoundR\x05ahead\x12(\n" +
-	"\x06frames\x18( \x01(\v2\x10.ferry.v1.FramesR\x06frames\"`\n" +
+	"\x06frames\x18( \x01(\v2\x10.ferry.v1.FramesR\x06frames\x12'\n" +
+	"\x04fill\x18\xb4\x01 \x01(\v2\x12.ferry.v1.DiskFillR\x04fill\"\xa5\x01\n" +
+	"\bDiskFill\x12\x12\n" +
+	"\x04read\x18\x01 \x01(\x03R\x04read\x12\x14\n" +
+	"\x05saved\x18\x02 \x01(\x03R\x05saved\x123\n" +
+	"\alatency\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\alatency\x12:\n" +
+	"\vlatency_p99\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"latencyP99\"`\n" +
 	"\x06Frames\x12\x18\n" +
 	"\adropped\x18\x01 \x01(\x04R\adropped\x12<\n" +
 	"\flongest_wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vlongestWait\"J\n" +
@@ -2530,7 +2779,14 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05pages\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05pages\x121\n" +
 	"\x06commit\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06commit\x12/\n" +
 	"\x05total\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05total\x12\x12\n" +
-	"\x04sent\x18\x05 \x01(\x03R\x04sentB2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\x04sent\x18\x05 \x01(\x03R\x04sent\"\xa6\x01\n" +
+	"\fMeasuredRate\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06uplink\x18\x02 \x01(\bR\x06uplink\x12\x16\n" +
+	"\x06inward\x18\x03 \x01(\bR\x06inward\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x10\n" +
+	"\x03job\x18\x05 \x01(\tR\x03job\x12*\n" +
+	"\x02at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x02atB2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_api_ferry_v1_job_proto_rawDescOnce sync.Once
@@ -2544,7 +2800,7 @@ func file_api_ferry_v1_job_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_job_proto_rawDescData
 }
 
-var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Order)(nil),                 // 0: ferry.v1.Order
 	(*Job)(nil),                   // 1: ferry.v1.Job
@@ -2559,85 +2815,93 @@ var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Task)(nil),                  // 10: ferry.v1.Task
 	(*Forecast)(nil),              // 11: ferry.v1.Forecast
 	(*Attempt)(nil),               // 12: ferry.v1.Attempt
-	(*Frames)(nil),                // 13: ferry.v1.Frames
-	(*Round)(nil),                 // 14: ferry.v1.Round
-	(*Pause)(nil),                 // 15: ferry.v1.Pause
-	nil,                           // 16: ferry.v1.Maintenance.HomesEntry
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*Policy)(nil),                // 19: ferry.v1.Policy
-	(*Libvirt)(nil),               // 20: ferry.v1.Libvirt
+	(*DiskFill)(nil),              // 13: ferry.v1.DiskFill
+	(*Frames)(nil),                // 14: ferry.v1.Frames
+	(*Round)(nil),                 // 15: ferry.v1.Round
+	(*Pause)(nil),                 // 16: ferry.v1.Pause
+	(*MeasuredRate)(nil),          // 17: ferry.v1.MeasuredRate
+	nil,                           // 18: ferry.v1.Maintenance.HomesEntry
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*Policy)(nil),                // 21: ferry.v1.Policy
+	(*Libvirt)(nil),               // 22: ferry.v1.Libvirt
 }
 var file_api_ferry_v1_job_proto_depIdxs = []int32{
-	17, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
-	18, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
-	17, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
-	19, // 3: ferry.v1.Order.policy:type_name -> ferry.v1.Policy
+	19, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
+	20, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
+	19, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
+	21, // 3: ferry.v1.Order.policy:type_name -> ferry.v1.Policy
 	0,  // 4: ferry.v1.Job.order:type_name -> ferry.v1.Order
-	18, // 5: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
-	18, // 6: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	20, // 5: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
+	20, // 6: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	7,  // 7: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
 	9,  // 8: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
 	10, // 9: ferry.v1.Job.moves:type_name -> ferry.v1.Task
 	5,  // 10: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
 	6,  // 11: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
-	18, // 12: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
+	20, // 12: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
 	8,  // 13: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
 	3,  // 14: ferry.v1.Job.preparation:type_name -> ferry.v1.Preparation
 	4,  // 15: ferry.v1.Job.copied_ahead:type_name -> ferry.v1.CopiedAhead
-	18, // 16: ferry.v1.Job.opens:type_name -> google.protobuf.Timestamp
+	20, // 16: ferry.v1.Job.opens:type_name -> google.protobuf.Timestamp
 	8,  // 17: ferry.v1.Job.at_risk:type_name -> ferry.v1.Blocker
-	17, // 18: ferry.v1.Job.clock_corrected:type_name -> google.protobuf.Duration
-	18, // 19: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
-	18, // 20: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
-	18, // 21: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
-	16, // 22: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
-	18, // 23: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
-	18, // 24: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
-	18, // 25: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
-	18, // 26: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
-	17, // 27: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
-	17, // 28: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
-	17, // 29: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
+	19, // 18: ferry.v1.Job.clock_corrected:type_name -> google.protobuf.Duration
+	20, // 19: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
+	20, // 20: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
+	20, // 21: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
+	18, // 22: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
+	20, // 23: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
+	20, // 24: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
+	20, // 25: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
+	20, // 26: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
+	19, // 27: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
+	19, // 28: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
+	19, // 29: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
 	12, // 30: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
-	18, // 31: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	17, // 32: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	17, // 33: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	17, // 34: ferry.v1.Plan.best_estimate:type_name -> google.protobuf.Duration
-	17, // 35: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	8,  // 36: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	17, // 37: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
-	8,  // 38: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
-	17, // 39: ferry.v1.Plan.route_time:type_name -> google.protobuf.Duration
-	17, // 40: ferry.v1.Plan.stopped_disk_time:type_name -> google.protobuf.Duration
-	17, // 41: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 42: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
-	12, // 43: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	18, // 44: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	19, // 45: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	20, // 46: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
-	17, // 47: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	17, // 48: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 49: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
-	18, // 50: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	17, // 51: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	17, // 52: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	14, // 53: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	15, // 54: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	15, // 55: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	14, // 56: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	13, // 57: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
-	17, // 58: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
-	17, // 59: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	17, // 60: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	17, // 61: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	17, // 62: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	17, // 63: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	20, // 31: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	19, // 32: ferry.v1.Intervention.extension:type_name -> google.protobuf.Duration
+	19, // 33: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	19, // 34: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	19, // 35: ferry.v1.Plan.best_estimate:type_name -> google.protobuf.Duration
+	17, // 36: ferry.v1.Plan.measured:type_name -> ferry.v1.MeasuredRate
+	19, // 37: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	8,  // 38: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	19, // 39: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	8,  // 40: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
+	19, // 41: ferry.v1.Plan.route_time:type_name -> google.protobuf.Duration
+	19, // 42: ferry.v1.Plan.stopped_disk_time:type_name -> google.protobuf.Duration
+	19, // 43: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 44: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 45: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	20, // 46: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	21, // 47: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	22, // 48: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	19, // 49: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	19, // 50: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	14, // 51: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
+	20, // 52: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	19, // 53: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	19, // 54: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	15, // 55: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	16, // 56: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	16, // 57: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	15, // 58: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	14, // 59: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
+	13, // 60: ferry.v1.Attempt.fill:type_name -> ferry.v1.DiskFill
+	19, // 61: ferry.v1.DiskFill.latency:type_name -> google.protobuf.Duration
+	19, // 62: ferry.v1.DiskFill.latency_p99:type_name -> google.protobuf.Duration
+	19, // 63: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
+	19, // 64: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	19, // 65: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	19, // 66: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	19, // 67: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	19, // 68: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	20, // 69: ferry.v1.MeasuredRate.at:type_name -> google.protobuf.Timestamp
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }
@@ -2652,7 +2916,7 @@ func file_api_ferry_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_job_proto_rawDesc), len(file_api_ferry_v1_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,8 +1,11 @@
 package ferryv1
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // The stages of a Rollout, besides Running, Partial, Cancelled, Refused and Planned.
@@ -36,6 +39,7 @@ const (
 	SteerPause       = "pause"
 	SteerResume      = "resume"
 	SteerRetry       = "retry"
+	SteerExtend      = "extend"
 	SteerCancel      = "cancel"
 	SteerAcknowledge = "acknowledge"
 )
@@ -50,6 +54,7 @@ const (
 // The defaults of a RolloutOrder.
 const (
 	DefaultRolloutDeadline = 24 * time.Hour
+	DefaultNightlyDeadline = 14 * 24 * time.Hour // for an order with windows
 	DefaultReturnWithin    = 20 * time.Minute
 )
 
@@ -59,7 +64,26 @@ const ClaimLease = 30 * time.Second
 // Repeats reports whether an order asks for the same work as an earlier one, for the same reason.
 func (o *RolloutOrder) Repeats(earlier *RolloutOrder) bool {
 	return !o.DryRun && o.All == earlier.All && slices.Equal(o.Racks, earlier.Racks) && o.Command == earlier.Command &&
-		o.Reason == earlier.Reason && max(o.AtOnce, 1) == earlier.AtOnce && o.ExpectsReboots() == earlier.ExpectsReboots() && o.HardReset == earlier.HardReset
+		o.Reason == earlier.Reason && o.hasBudgetOf(earlier) && o.ExpectsReboots() == earlier.ExpectsReboots() && o.HardReset == earlier.HardReset &&
+		o.hasLimitsOf(earlier)
+}
+
+// hasBudgetOf allows for the default of AtOnce, which the earlier order has been given.
+func (o *RolloutOrder) hasBudgetOf(earlier *RolloutOrder) bool {
+	return o.Stripe == earlier.Stripe && (max(o.AtOnce, 1) == earlier.AtOnce || o.Stripe > 0 && o.AtOnce == 0)
+}
+
+// hasLimitsOf leaves out the start time, which a repeat of "--at 8h" or "--at 02:00" would change.
+func (o *RolloutOrder) hasLimitsOf(earlier *RolloutOrder) bool {
+	return slices.Equal(o.Windows, earlier.Windows) && o.TimeZone == earlier.TimeZone && proto.Equal(o.DrainOf(""), earlier.DrainOf(""))
+}
+
+// DrainOf returns the order for one rack's drain, with the rollout's limits and overrides.
+func (o *RolloutOrder) DrainOf(rack string) *Order {
+	return proto.CloneOf(&Order{
+		Drain: rack, Reason: o.Reason, Bandwidth: o.Bandwidth, Exclude: o.Exclude, Policy: o.Policy, IfStuck: o.IfStuck, IgnoreSpread: o.IgnoreSpread,
+		MaxFill: o.MaxFill,
+	})
 }
 
 // ExpectsReboots reports whether the order keeps every host closed until it has rebooted.
@@ -97,6 +121,14 @@ func (r *Rollout) RacksIn(stages ...string) (racks []*RolloutRack) {
 	return racks
 }
 
+// Waves is how many waves the rollout is planned to take.
+func (r *Rollout) Waves() (waves int32) {
+	for _, rack := range r.GetRacks() {
+		waves = max(waves, rack.Wave)
+	}
+	return waves
+}
+
 // Moves returns how many moves the rollout has made, and how many VMs its racks had at its start.
 func (r *Rollout) Moves() (moves, vms int) {
 	for _, rack := range r.GetRacks() {
@@ -119,4 +151,9 @@ func (r *Rollout) Unclaimed(now time.Time) (longest time.Duration) {
 // Refusal says why the rollout was refused, if it was.
 func (r *SubmitRolloutResponse) Refusal() (reason string, refused bool) {
 	return r.GetRollout().GetReason(), r.GetRollout().GetStage() == Refused
+}
+
+// Length is the time from the rollout's start until its deadline, with any extension.
+func (r *Rollout) Length() time.Duration {
+	return r.Due.AsTime().Sub(cmp.Or(r.Opens, r.Started).AsTime())
 }

@@ -33,9 +33,11 @@ type RolloutOrder struct {
 	Racks []string `protobuf:"bytes,2,rep,name=racks,proto3" json:"racks,omitempty"`
 	// Every rack that has VMs or memory for them. A fleet of one rack is taken host by host.
 	All bool `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`
-	// The budget: how many racks may be closed at one time. Left out: 1.
+	// The budget: how many racks may be closed at one time. Left out: 1. With `stripe`, how many racks may
+	// have closed hosts. Left out: all.
 	AtOnce int32 `protobuf:"varint,4,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
-	// No VM is paused and no command is started after this long. Left out: 24 hours.
+	// No VM is paused and no command is started this long after `at`, or else after the order.
+	// Left out: 24 hours, or 14 days with `windows`.
 	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Plan, and change nothing.
 	DryRun bool   `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -59,7 +61,25 @@ type RolloutOrder struct {
 	MaxFailures *int32 `protobuf:"varint,11,opt,name=max_failures,json=maxFailures,proto3,oneof" json:"max_failures,omitempty"`
 	// Racks that hold part of the control plane, by name or by the address of a host. The controller
 	// adds the addresses of the store and of the reflectors. No two such racks are closed at once.
-	ControlPlane  []string `protobuf:"bytes,12,rep,name=control_plane,json=controlPlane,proto3" json:"control_plane,omitempty"`
+	ControlPlane []string `protobuf:"bytes,12,rep,name=control_plane,json=controlPlane,proto3" json:"control_plane,omitempty"`
+	// Nothing begins before this.
+	At *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=at,proto3" json:"at,omitempty"`
+	// Daily windows such as `01:00-05:00`, by the clocks of `time_zone`, such as `Europe/Berlin`. No VM
+	// is paused outside them, and no rack begins that is not expected back before its window ends.
+	Windows  []string `protobuf:"bytes,16,rep,name=windows,proto3" json:"windows,omitempty"`
+	TimeZone string   `protobuf:"bytes,17,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// A cap on the combined rate of all the rollout's moves. Zero: no cap.
+	Bandwidth float64 `protobuf:"fixed64,18,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
+	// Racks or hosts that get neither the maintenance nor any VM.
+	Exclude []string `protobuf:"bytes,19,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	// Each drain's overrides, as in an Order. They require `reason`.
+	Policy       *Policy `protobuf:"bytes,20,opt,name=policy,proto3" json:"policy,omitempty"`
+	IfStuck      string  `protobuf:"bytes,21,opt,name=if_stuck,json=ifStuck,proto3" json:"if_stuck,omitempty"`
+	IgnoreSpread bool    `protobuf:"varint,22,opt,name=ignore_spread,json=ignoreSpread,proto3" json:"ignore_spread,omitempty"`
+	// Close so many hosts of each rack at one time, in place of whole racks. Zero: whole racks.
+	Stripe int32 `protobuf:"varint,40,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// As in an Order.
+	MaxFill       float64 `protobuf:"fixed64,41,opt,name=max_fill,json=maxFill,proto3" json:"max_fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +212,76 @@ func (x *RolloutOrder) GetControlPlane() []string {
 	return nil
 }
 
+func (x *RolloutOrder) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *RolloutOrder) GetWindows() []string {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+func (x *RolloutOrder) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *RolloutOrder) GetBandwidth() float64 {
+	if x != nil {
+		return x.Bandwidth
+	}
+	return 0
+}
+
+func (x *RolloutOrder) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *RolloutOrder) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *RolloutOrder) GetIfStuck() string {
+	if x != nil {
+		return x.IfStuck
+	}
+	return ""
+}
+
+func (x *RolloutOrder) GetIgnoreSpread() bool {
+	if x != nil {
+		return x.IgnoreSpread
+	}
+	return false
+}
+
+func (x *RolloutOrder) GetStripe() int32 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
+func (x *RolloutOrder) GetMaxFill() float64 {
+	if x != nil {
+		return x.MaxFill
+	}
+	return 0
+}
+
 // A Rollout is such an order, and what has come of it.
 type Rollout struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -238,8 +328,20 @@ type Rollout struct {
 	DoubtedUnder string `protobuf:"bytes,24,opt,name=doubted_under,json=doubtedUnder,proto3" json:"doubted_under,omitempty"`
 	// Nothing but failed racks has stopped it, so a late word from their commands may lift the stop.
 	StoppedByFailures bool `protobuf:"varint,25,opt,name=stopped_by_failures,json=stoppedByFailures,proto3" json:"stopped_by_failures,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Nothing but doubt about the store has paused it, so it goes on if the store has lost nothing.
+	PausedByStore bool `protobuf:"varint,26,opt,name=paused_by_store,json=pausedByStore,proto3" json:"paused_by_store,omitempty"`
+	// The order's `at`, by the same clock as `started`.
+	Opens *timestamppb.Timestamp `protobuf:"bytes,27,opt,name=opens,proto3" json:"opens,omitempty"`
+	// Set while only the time holds it up: when work will go on.
+	NextWindow *timestamppb.Timestamp `protobuf:"bytes,28,opt,name=next_window,json=nextWindow,proto3" json:"next_window,omitempty"`
+	// With windows: the longest that a rack has taken from the start of its work until it was done.
+	SlowestTurnaround *durationpb.Duration `protobuf:"bytes,29,opt,name=slowest_turnaround,json=slowestTurnaround,proto3" json:"slowest_turnaround,omitempty"`
+	// For a dry run: the forecast of the same work in stripes, or by racks if this one is in stripes.
+	OtherOrder *RolloutForecast `protobuf:"bytes,40,opt,name=other_order,json=otherOrder,proto3" json:"other_order,omitempty"`
+	// How many entries of `racks` have come of splitting others.
+	AddedParts    int32 `protobuf:"varint,41,opt,name=added_parts,json=addedParts,proto3" json:"added_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
@@ -447,7 +549,120 @@ func (x *Rollout) GetStoppedByFailures() bool {
 	return false
 }
 
-// A RolloutRack is one rack's part in a rollout.
+func (x *Rollout) GetPausedByStore() bool {
+	if x != nil {
+		return x.PausedByStore
+	}
+	return false
+}
+
+func (x *Rollout) GetOpens() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opens
+	}
+	return nil
+}
+
+func (x *Rollout) GetNextWindow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NextWindow
+	}
+	return nil
+}
+
+func (x *Rollout) GetSlowestTurnaround() *durationpb.Duration {
+	if x != nil {
+		return x.SlowestTurnaround
+	}
+	return nil
+}
+
+func (x *Rollout) GetOtherOrder() *RolloutForecast {
+	if x != nil {
+		return x.OtherOrder
+	}
+	return nil
+}
+
+func (x *Rollout) GetAddedParts() int32 {
+	if x != nil {
+		return x.AddedParts
+	}
+	return 0
+}
+
+// A RolloutForecast is what a rollout with another `stripe` and `at_once` would take.
+type RolloutForecast struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stripe int32                  `protobuf:"varint,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	AtOnce int32                  `protobuf:"varint,2,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	Waves  int32                  `protobuf:"varint,3,opt,name=waves,proto3" json:"waves,omitempty"`
+	// Of its drains.
+	Estimate      *durationpb.Duration `protobuf:"bytes,4,opt,name=estimate,proto3" json:"estimate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RolloutForecast) Reset() {
+	*x = RolloutForecast{}
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RolloutForecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RolloutForecast) ProtoMessage() {}
+
+func (x *RolloutForecast) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RolloutForecast.ProtoReflect.Descriptor instead.
+func (*RolloutForecast) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RolloutForecast) GetStripe() int32 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
+func (x *RolloutForecast) GetAtOnce() int32 {
+	if x != nil {
+		return x.AtOnce
+	}
+	return 0
+}
+
+func (x *RolloutForecast) GetWaves() int32 {
+	if x != nil {
+		return x.Waves
+	}
+	return 0
+}
+
+func (x *RolloutForecast) GetEstimate() *durationpb.Duration {
+	if x != nil {
+		return x.Estimate
+	}
+	return nil
+}
+
+// A RolloutRack is one rack's turn in a rollout. With `stripe`, it is the turn of a part of a rack, which
+// has the names of its hosts, joined by `+`.
 type RolloutRack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -486,14 +701,24 @@ type RolloutRack struct {
 	// The rack has failed before, so only a command that succeeds, or an operator, may reopen it.
 	Retried bool `protobuf:"varint,21,opt,name=retried,proto3" json:"retried,omitempty"`
 	// The store may have forgotten the rack's command, and its hosts have not shown that none has run.
-	Doubted       bool `protobuf:"varint,22,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,22,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// It has failed because the store may have forgotten a claim, so its command may be running.
+	ClaimForgotten bool `protobuf:"varint,23,opt,name=claim_forgotten,json=claimForgotten,proto3" json:"claim_forgotten,omitempty"`
+	// It has failed because its terminal fell silent, and that terminal may yet report how its command ended.
+	ClaimLapsed bool `protobuf:"varint,24,opt,name=claim_lapsed,json=claimLapsed,proto3" json:"claim_lapsed,omitempty"`
+	// With windows: when its command began, or it became safe if there is none. A failure clears it.
+	WorkBegan *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=work_began,json=workBegan,proto3" json:"work_began,omitempty"`
+	// Another drain took it over after its command.
+	TakenOver bool `protobuf:"varint,26,opt,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
+	// With `stripe`: the rack in which its hosts stand.
+	PartOf        string `protobuf:"bytes,40,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RolloutRack) Reset() {
 	*x = RolloutRack{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +730,7 @@ func (x *RolloutRack) String() string {
 func (*RolloutRack) ProtoMessage() {}
 
 func (x *RolloutRack) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +743,7 @@ func (x *RolloutRack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRack.ProtoReflect.Descriptor instead.
 func (*RolloutRack) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RolloutRack) GetName() string {
@@ -675,6 +900,41 @@ func (x *RolloutRack) GetDoubted() bool {
 	return false
 }
 
+func (x *RolloutRack) GetClaimForgotten() bool {
+	if x != nil {
+		return x.ClaimForgotten
+	}
+	return false
+}
+
+func (x *RolloutRack) GetClaimLapsed() bool {
+	if x != nil {
+		return x.ClaimLapsed
+	}
+	return false
+}
+
+func (x *RolloutRack) GetWorkBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WorkBegan
+	}
+	return nil
+}
+
+func (x *RolloutRack) GetTakenOver() bool {
+	if x != nil {
+		return x.TakenOver
+	}
+	return false
+}
+
+func (x *RolloutRack) GetPartOf() string {
+	if x != nil {
+		return x.PartOf
+	}
+	return ""
+}
+
 // A RolloutHost is one host of such a rack.
 type RolloutHost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -690,7 +950,7 @@ type RolloutHost struct {
 
 func (x *RolloutHost) Reset() {
 	*x = RolloutHost{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +962,7 @@ func (x *RolloutHost) String() string {
 func (*RolloutHost) ProtoMessage() {}
 
 func (x *RolloutHost) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +975,7 @@ func (x *RolloutHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutHost.ProtoReflect.Descriptor instead.
 func (*RolloutHost) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RolloutHost) GetName() string {
@@ -759,7 +1019,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1031,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1044,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Leftover) GetKind() string {
@@ -817,7 +1077,7 @@ type SubmitRolloutRequest struct {
 
 func (x *SubmitRolloutRequest) Reset() {
 	*x = SubmitRolloutRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1089,7 @@ func (x *SubmitRolloutRequest) String() string {
 func (*SubmitRolloutRequest) ProtoMessage() {}
 
 func (x *SubmitRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1102,7 @@ func (x *SubmitRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRolloutRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRolloutRequest) GetOrder() *RolloutOrder {
@@ -861,7 +1121,7 @@ type SubmitRolloutResponse struct {
 
 func (x *SubmitRolloutResponse) Reset() {
 	*x = SubmitRolloutResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1133,7 @@ func (x *SubmitRolloutResponse) String() string {
 func (*SubmitRolloutResponse) ProtoMessage() {}
 
 func (x *SubmitRolloutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1146,7 @@ func (x *SubmitRolloutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRolloutResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRolloutResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitRolloutResponse) GetRollout() *Rollout {
@@ -907,7 +1167,7 @@ type GetRolloutRequest struct {
 
 func (x *GetRolloutRequest) Reset() {
 	*x = GetRolloutRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1179,7 @@ func (x *GetRolloutRequest) String() string {
 func (*GetRolloutRequest) ProtoMessage() {}
 
 func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1192,7 @@ func (x *GetRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutRequest.ProtoReflect.Descriptor instead.
 func (*GetRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRolloutRequest) GetId() string {
@@ -958,7 +1218,7 @@ type GetRolloutResponse struct {
 
 func (x *GetRolloutResponse) Reset() {
 	*x = GetRolloutResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1230,7 @@ func (x *GetRolloutResponse) String() string {
 func (*GetRolloutResponse) ProtoMessage() {}
 
 func (x *GetRolloutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1243,7 @@ func (x *GetRolloutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRolloutResponse.ProtoReflect.Descriptor instead.
 func (*GetRolloutResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRolloutResponse) GetRollout() *Rollout {
@@ -1001,7 +1261,7 @@ type ListRolloutsRequest struct {
 
 func (x *ListRolloutsRequest) Reset() {
 	*x = ListRolloutsRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1273,7 @@ func (x *ListRolloutsRequest) String() string {
 func (*ListRolloutsRequest) ProtoMessage() {}
 
 func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1286,7 @@ func (x *ListRolloutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsRequest.ProtoReflect.Descriptor instead.
 func (*ListRolloutsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{10}
 }
 
 type ListRolloutsResponse struct {
@@ -1038,7 +1298,7 @@ type ListRolloutsResponse struct {
 
 func (x *ListRolloutsResponse) Reset() {
 	*x = ListRolloutsResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1310,7 @@ func (x *ListRolloutsResponse) String() string {
 func (*ListRolloutsResponse) ProtoMessage() {}
 
 func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1323,7 @@ func (x *ListRolloutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolloutsResponse.ProtoReflect.Descriptor instead.
 func (*ListRolloutsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
@@ -1077,15 +1337,17 @@ type SteerRolloutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// `pause`, `resume`, `retry` (resume, and run the failed racks' commands again) or `cancel`; or
-	// `acknowledge`, for the latest rollout once it has ended.
-	Action        string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// `acknowledge`, for the latest rollout once it has ended; or `extend`.
+	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// For `extend`: a later deadline, counted from the rollout's `opens`, or else from `started`.
+	Deadline      *durationpb.Duration `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SteerRolloutRequest) Reset() {
 	*x = SteerRolloutRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1359,7 @@ func (x *SteerRolloutRequest) String() string {
 func (*SteerRolloutRequest) ProtoMessage() {}
 
 func (x *SteerRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1372,7 @@ func (x *SteerRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRolloutRequest.ProtoReflect.Descriptor instead.
 func (*SteerRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SteerRolloutRequest) GetId() string {
@@ -1127,6 +1389,13 @@ func (x *SteerRolloutRequest) GetAction() string {
 	return ""
 }
 
+func (x *SteerRolloutRequest) GetDeadline() *durationpb.Duration {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 type SteerRolloutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rollout       *Rollout               `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -1136,7 +1405,7 @@ type SteerRolloutResponse struct {
 
 func (x *SteerRolloutResponse) Reset() {
 	*x = SteerRolloutResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1417,7 @@ func (x *SteerRolloutResponse) String() string {
 func (*SteerRolloutResponse) ProtoMessage() {}
 
 func (x *SteerRolloutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1430,7 @@ func (x *SteerRolloutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRolloutResponse.ProtoReflect.Descriptor instead.
 func (*SteerRolloutResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{12}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SteerRolloutResponse) GetRollout() *Rollout {
@@ -1182,7 +1451,7 @@ type RestoreRolloutRequest struct {
 
 func (x *RestoreRolloutRequest) Reset() {
 	*x = RestoreRolloutRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1463,7 @@ func (x *RestoreRolloutRequest) String() string {
 func (*RestoreRolloutRequest) ProtoMessage() {}
 
 func (x *RestoreRolloutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1476,7 @@ func (x *RestoreRolloutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRolloutRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRolloutRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreRolloutRequest) GetId() string {
@@ -1233,7 +1502,7 @@ type RestoreRolloutResponse struct {
 
 func (x *RestoreRolloutResponse) Reset() {
 	*x = RestoreRolloutResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1514,7 @@ func (x *RestoreRolloutResponse) String() string {
 func (*RestoreRolloutResponse) ProtoMessage() {}
 
 func (x *RestoreRolloutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1527,7 @@ func (x *RestoreRolloutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRolloutResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRolloutResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreRolloutResponse) GetRollout() *Rollout {
@@ -1281,7 +1550,7 @@ type ClaimRackRequest struct {
 
 func (x *ClaimRackRequest) Reset() {
 	*x = ClaimRackRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1562,7 @@ func (x *ClaimRackRequest) String() string {
 func (*ClaimRackRequest) ProtoMessage() {}
 
 func (x *ClaimRackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1575,7 @@ func (x *ClaimRackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRackRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRackRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimRackRequest) GetId() string {
@@ -1340,7 +1609,7 @@ type ClaimRackResponse struct {
 
 func (x *ClaimRackResponse) Reset() {
 	*x = ClaimRackResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1621,7 @@ func (x *ClaimRackResponse) String() string {
 func (*ClaimRackResponse) ProtoMessage() {}
 
 func (x *ClaimRackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1634,7 @@ func (x *ClaimRackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRackResponse.ProtoReflect.Descriptor instead.
 func (*ClaimRackResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{16}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimRackResponse) GetHosts() []string {
@@ -1390,7 +1659,7 @@ type ReleaseRackRequest struct {
 
 func (x *ReleaseRackRequest) Reset() {
 	*x = ReleaseRackRequest{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1671,7 @@ func (x *ReleaseRackRequest) String() string {
 func (*ReleaseRackRequest) ProtoMessage() {}
 
 func (x *ReleaseRackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1684,7 @@ func (x *ReleaseRackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRackRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRackRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{17}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseRackRequest) GetId() string {
@@ -1461,7 +1730,7 @@ type ReleaseRackResponse struct {
 
 func (x *ReleaseRackResponse) Reset() {
 	*x = ReleaseRackResponse{}
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1742,7 @@ func (x *ReleaseRackResponse) String() string {
 func (*ReleaseRackResponse) ProtoMessage() {}
 
 func (x *ReleaseRackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_rollout_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_rollout_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,14 +1755,14 @@ func (x *ReleaseRackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRackResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseRackResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{18}
+	return file_api_ferry_v1_rollout_proto_rawDescGZIP(), []int{19}
 }
 
 var File_api_ferry_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd5\x03\n" +
+	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8d\x06\n" +
 	"\fRolloutOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x10\n" +
@@ -1510,8 +1779,18 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\rreturn_within\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\freturnWithin\x12&\n" +
 	"\fmax_failures\x18\v \x01(\x05H\x00R\vmaxFailures\x88\x01\x01\x12#\n" +
-	"\rcontrol_plane\x18\f \x03(\tR\fcontrolPlaneB\x0f\n" +
-	"\r_max_failures\"\xd7\b\n" +
+	"\rcontrol_plane\x18\f \x03(\tR\fcontrolPlane\x12*\n" +
+	"\x02at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x18\n" +
+	"\awindows\x18\x10 \x03(\tR\awindows\x12\x1b\n" +
+	"\ttime_zone\x18\x11 \x01(\tR\btimeZone\x12\x1c\n" +
+	"\tbandwidth\x18\x12 \x01(\x01R\tbandwidth\x12\x18\n" +
+	"\aexclude\x18\x13 \x03(\tR\aexclude\x12(\n" +
+	"\x06policy\x18\x14 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12\x19\n" +
+	"\bif_stuck\x18\x15 \x01(\tR\aifStuck\x12#\n" +
+	"\rignore_spread\x18\x16 \x01(\bR\fignoreSpread\x12\x16\n" +
+	"\x06stripe\x18( \x01(\x05R\x06stripe\x12\x19\n" +
+	"\bmax_fill\x18) \x01(\x01R\amaxFillB\x0f\n" +
+	"\r_max_failures\"\x95\v\n" +
 	"\aRollout\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ferry.v1.RolloutOrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1540,14 +1819,28 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\vstop_reason\x18\x17 \x01(\tR\n" +
 	"stopReason\x12#\n" +
 	"\rdoubted_under\x18\x18 \x01(\tR\fdoubtedUnder\x12.\n" +
-	"\x13stopped_by_failures\x18\x19 \x01(\bR\x11stoppedByFailures\x1a:\n" +
+	"\x13stopped_by_failures\x18\x19 \x01(\bR\x11stoppedByFailures\x12&\n" +
+	"\x0fpaused_by_store\x18\x1a \x01(\bR\rpausedByStore\x120\n" +
+	"\x05opens\x18\x1b \x01(\v2\x1a.google.protobuf.TimestampR\x05opens\x12;\n" +
+	"\vnext_window\x18\x1c \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"nextWindow\x12H\n" +
+	"\x12slowest_turnaround\x18\x1d \x01(\v2\x19.google.protobuf.DurationR\x11slowestTurnaround\x12:\n" +
+	"\vother_order\x18( \x01(\v2\x19.ferry.v1.RolloutForecastR\n" +
+	"otherOrder\x12\x1f\n" +
+	"\vadded_parts\x18) \x01(\x05R\n" +
+	"addedParts\x1a:\n" +
 	"\fKernelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"QemusEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa6\x05\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x8f\x01\n" +
+	"\x0fRolloutForecast\x12\x16\n" +
+	"\x06stripe\x18\x01 \x01(\x05R\x06stripe\x12\x17\n" +
+	"\aat_once\x18\x02 \x01(\x05R\x06atOnce\x12\x14\n" +
+	"\x05waves\x18\x03 \x01(\x05R\x05waves\x125\n" +
+	"\bestimate\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\bestimate\"\xe5\x06\n" +
 	"\vRolloutRack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x120\n" +
@@ -1572,7 +1865,14 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\brestarts\x18\x13 \x01(\x05R\brestarts\x12\x1c\n" +
 	"\trestarted\x18\x14 \x03(\tR\trestarted\x12\x18\n" +
 	"\aretried\x18\x15 \x01(\bR\aretried\x12\x18\n" +
-	"\adoubted\x18\x16 \x01(\bR\adoubted\"l\n" +
+	"\adoubted\x18\x16 \x01(\bR\adoubted\x12'\n" +
+	"\x0fclaim_forgotten\x18\x17 \x01(\bR\x0eclaimForgotten\x12!\n" +
+	"\fclaim_lapsed\x18\x18 \x01(\bR\vclaimLapsed\x129\n" +
+	"\n" +
+	"work_began\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\tworkBegan\x12\x1d\n" +
+	"\n" +
+	"taken_over\x18\x1a \x01(\bR\ttakenOver\x12\x17\n" +
+	"\apart_of\x18( \x01(\tR\x06partOf\"l\n" +
 	"\vRolloutHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bleft_out\x18\x02 \x01(\tR\aleftOut\x12\x12\n" +
@@ -1593,10 +1893,11 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\arollout\x18\x01 \x01(\v2\x11.ferry.v1.RolloutR\arollout\"\x15\n" +
 	"\x13ListRolloutsRequest\"E\n" +
 	"\x14ListRolloutsResponse\x12-\n" +
-	"\brollouts\x18\x01 \x03(\v2\x11.ferry.v1.RolloutR\brollouts\"=\n" +
+	"\brollouts\x18\x01 \x03(\v2\x11.ferry.v1.RolloutR\brollouts\"t\n" +
 	"\x13SteerRolloutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"C\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x125\n" +
+	"\bdeadline\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\"C\n" +
 	"\x14SteerRolloutResponse\x12+\n" +
 	"\arollout\x18\x01 \x01(\v2\x11.ferry.v1.RolloutR\arollout\"?\n" +
 	"\x15RestoreRolloutRequest\x12\x0e\n" +
@@ -1630,62 +1931,73 @@ func file_api_ferry_v1_rollout_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_rollout_proto_rawDescData
 }
 
-var file_api_ferry_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_ferry_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_ferry_v1_rollout_proto_goTypes = []any{
 	(*RolloutOrder)(nil),           // 0: ferry.v1.RolloutOrder
 	(*Rollout)(nil),                // 1: ferry.v1.Rollout
-	(*RolloutRack)(nil),            // 2: ferry.v1.RolloutRack
-	(*RolloutHost)(nil),            // 3: ferry.v1.RolloutHost
-	(*Leftover)(nil),               // 4: ferry.v1.Leftover
-	(*SubmitRolloutRequest)(nil),   // 5: ferry.v1.SubmitRolloutRequest
-	(*SubmitRolloutResponse)(nil),  // 6: ferry.v1.SubmitRolloutResponse
-	(*GetRolloutRequest)(nil),      // 7: ferry.v1.GetRolloutRequest
-	(*GetRolloutResponse)(nil),     // 8: ferry.v1.GetRolloutResponse
-	(*ListRolloutsRequest)(nil),    // 9: ferry.v1.ListRolloutsRequest
-	(*ListRolloutsResponse)(nil),   // 10: ferry.v1.ListRolloutsResponse
-	(*SteerRolloutRequest)(nil),    // 11: ferry.v1.SteerRolloutRequest
-	(*SteerRolloutResponse)(nil),   // 12: ferry.v1.SteerRolloutResponse
-	(*RestoreRolloutRequest)(nil),  // 13: ferry.v1.RestoreRolloutRequest
-	(*RestoreRolloutResponse)(nil), // 14: ferry.v1.RestoreRolloutResponse
-	(*ClaimRackRequest)(nil),       // 15: ferry.v1.ClaimRackRequest
-	(*ClaimRackResponse)(nil),      // 16: ferry.v1.ClaimRackResponse
-	(*ReleaseRackRequest)(nil),     // 17: ferry.v1.ReleaseRackRequest
-	(*ReleaseRackResponse)(nil),    // 18: ferry.v1.ReleaseRackResponse
-	nil,                            // 19: ferry.v1.Rollout.KernelsEntry
-	nil,                            // 20: ferry.v1.Rollout.QemusEntry
-	(*durationpb.Duration)(nil),    // 21: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
-	(*Blocker)(nil),                // 23: ferry.v1.Blocker
+	(*RolloutForecast)(nil),        // 2: ferry.v1.RolloutForecast
+	(*RolloutRack)(nil),            // 3: ferry.v1.RolloutRack
+	(*RolloutHost)(nil),            // 4: ferry.v1.RolloutHost
+	(*Leftover)(nil),               // 5: ferry.v1.Leftover
+	(*SubmitRolloutRequest)(nil),   // 6: ferry.v1.SubmitRolloutRequest
+	(*SubmitRolloutResponse)(nil),  // 7: ferry.v1.SubmitRolloutResponse
+	(*GetRolloutRequest)(nil),      // 8: ferry.v1.GetRolloutRequest
+	(*GetRolloutResponse)(nil),     // 9: ferry.v1.GetRolloutResponse
+	(*ListRolloutsRequest)(nil),    // 10: ferry.v1.ListRolloutsRequest
+	(*ListRolloutsResponse)(nil),   // 11: ferry.v1.ListRolloutsResponse
+	(*SteerRolloutRequest)(nil),    // 12: ferry.v1.SteerRolloutRequest
+	(*SteerRolloutResponse)(nil),   // 13: ferry.v1.SteerRolloutResponse
+	(*RestoreRolloutRequest)(nil),  // 14: ferry.v1.RestoreRolloutRequest
+	(*RestoreRolloutResponse)(nil), // 15: ferry.v1.RestoreRolloutResponse
+	(*ClaimRackRequest)(nil),       // 16: ferry.v1.ClaimRackRequest
+	(*ClaimRackResponse)(nil),      // 17: ferry.v1.ClaimRackResponse
+	(*ReleaseRackRequest)(nil),     // 18: ferry.v1.ReleaseRackRequest
+	(*ReleaseRackResponse)(nil),    // 19: ferry.v1.ReleaseRackResponse
+	nil,                            // 20: ferry.v1.Rollout.KernelsEntry
+	nil,                            // 21: ferry.v1.Rollout.QemusEntry
+	(*durationpb.Duration)(nil),    // 22: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 23: google.protobuf.Timestamp
+	(*Policy)(nil),                 // 24: ferry.v1.Policy
+	(*Blocker)(nil),                // 25: ferry.v1.Blocker
 }
 var file_api_ferry_v1_rollout_proto_depIdxs = []int32{
-	21, // 0: ferry.v1.RolloutOrder.deadline:type_name -> google.protobuf.Duration
-	21, // 1: ferry.v1.RolloutOrder.return_within:type_name -> google.protobuf.Duration
-	0,  // 2: ferry.v1.Rollout.order:type_name -> ferry.v1.RolloutOrder
-	22, // 3: ferry.v1.Rollout.started:type_name -> google.protobuf.Timestamp
-	22, // 4: ferry.v1.Rollout.due:type_name -> google.protobuf.Timestamp
-	22, // 5: ferry.v1.Rollout.ended:type_name -> google.protobuf.Timestamp
-	2,  // 6: ferry.v1.Rollout.racks:type_name -> ferry.v1.RolloutRack
-	21, // 7: ferry.v1.Rollout.estimate:type_name -> google.protobuf.Duration
-	23, // 8: ferry.v1.Rollout.blockers:type_name -> ferry.v1.Blocker
-	4,  // 9: ferry.v1.Rollout.leftovers:type_name -> ferry.v1.Leftover
-	19, // 10: ferry.v1.Rollout.kernels:type_name -> ferry.v1.Rollout.KernelsEntry
-	20, // 11: ferry.v1.Rollout.qemus:type_name -> ferry.v1.Rollout.QemusEntry
-	21, // 12: ferry.v1.Rollout.clock_ahead:type_name -> google.protobuf.Duration
-	22, // 13: ferry.v1.RolloutRack.since:type_name -> google.protobuf.Timestamp
-	3,  // 14: ferry.v1.RolloutRack.hosts:type_name -> ferry.v1.RolloutHost
-	21, // 15: ferry.v1.RolloutRack.estimate:type_name -> google.protobuf.Duration
-	22, // 16: ferry.v1.RolloutRack.began:type_name -> google.protobuf.Timestamp
-	0,  // 17: ferry.v1.SubmitRolloutRequest.order:type_name -> ferry.v1.RolloutOrder
-	1,  // 18: ferry.v1.SubmitRolloutResponse.rollout:type_name -> ferry.v1.Rollout
-	1,  // 19: ferry.v1.GetRolloutResponse.rollout:type_name -> ferry.v1.Rollout
-	1,  // 20: ferry.v1.ListRolloutsResponse.rollouts:type_name -> ferry.v1.Rollout
-	1,  // 21: ferry.v1.SteerRolloutResponse.rollout:type_name -> ferry.v1.Rollout
-	1,  // 22: ferry.v1.RestoreRolloutResponse.rollout:type_name -> ferry.v1.Rollout
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 0: ferry.v1.RolloutOrder.deadline:type_name -> google.protobuf.Duration
+	22, // 1: ferry.v1.RolloutOrder.return_within:type_name -> google.protobuf.Duration
+	23, // 2: ferry.v1.RolloutOrder.at:type_name -> google.protobuf.Timestamp
+	24, // 3: ferry.v1.RolloutOrder.policy:type_name -> ferry.v1.Policy
+	0,  // 4: ferry.v1.Rollout.order:type_name -> ferry.v1.RolloutOrder
+	23, // 5: ferry.v1.Rollout.started:type_name -> google.protobuf.Timestamp
+	23, // 6: ferry.v1.Rollout.due:type_name -> google.protobuf.Timestamp
+	23, // 7: ferry.v1.Rollout.ended:type_name -> google.protobuf.Timestamp
+	3,  // 8: ferry.v1.Rollout.racks:type_name -> ferry.v1.RolloutRack
+	22, // 9: ferry.v1.Rollout.estimate:type_name -> google.protobuf.Duration
+	25, // 10: ferry.v1.Rollout.blockers:type_name -> ferry.v1.Blocker
+	5,  // 11: ferry.v1.Rollout.leftovers:type_name -> ferry.v1.Leftover
+	20, // 12: ferry.v1.Rollout.kernels:type_name -> ferry.v1.Rollout.KernelsEntry
+	21, // 13: ferry.v1.Rollout.qemus:type_name -> ferry.v1.Rollout.QemusEntry
+	22, // 14: ferry.v1.Rollout.clock_ahead:type_name -> google.protobuf.Duration
+	23, // 15: ferry.v1.Rollout.opens:type_name -> google.protobuf.Timestamp
+	23, // 16: ferry.v1.Rollout.next_window:type_name -> google.protobuf.Timestamp
+	22, // 17: ferry.v1.Rollout.slowest_turnaround:type_name -> google.protobuf.Duration
+	2,  // 18: ferry.v1.Rollout.other_order:type_name -> ferry.v1.RolloutForecast
+	22, // 19: ferry.v1.RolloutForecast.estimate:type_name -> google.protobuf.Duration
+	23, // 20: ferry.v1.RolloutRack.since:type_name -> google.protobuf.Timestamp
+	4,  // 21: ferry.v1.RolloutRack.hosts:type_name -> ferry.v1.RolloutHost
+	22, // 22: ferry.v1.RolloutRack.estimate:type_name -> google.protobuf.Duration
+	23, // 23: ferry.v1.RolloutRack.began:type_name -> google.protobuf.Timestamp
+	23, // 24: ferry.v1.RolloutRack.work_began:type_name -> google.protobuf.Timestamp
+	0,  // 25: ferry.v1.SubmitRolloutRequest.order:type_name -> ferry.v1.RolloutOrder
+	1,  // 26: ferry.v1.SubmitRolloutResponse.rollout:type_name -> ferry.v1.Rollout
+	1,  // 27: ferry.v1.GetRolloutResponse.rollout:type_name -> ferry.v1.Rollout
+	1,  // 28: ferry.v1.ListRolloutsResponse.rollouts:type_name -> ferry.v1.Rollout
+	22, // 29: ferry.v1.SteerRolloutRequest.deadline:type_name -> google.protobuf.Duration
+	1,  // 30: ferry.v1.SteerRolloutResponse.rollout:type_name -> ferry.v1.Rollout
+	1,  // 31: ferry.v1.RestoreRolloutResponse.rollout:type_name -> ferry.v1.Rollout
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_rollout_proto_init() }
@@ -1693,6 +2005,7 @@ func file_api_ferry_v1_rollout_proto_init() {
 	if File_api_ferry_v1_rollout_proto != nil {
 		return
 	}
+	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_rollout_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
@@ -1701,7 +2014,7 @@ func file_api_ferry_v1_rollout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_rollout_proto_rawDesc), len(file_api_ferry_v1_rollout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,11 +56,27 @@ const (
 	FerryServiceDiscardCopyProcedure = "/ferry.v1.FerryService/DiscardCopy"
 	// FerryServiceSetPolicyProcedure is the fully-qualified name of the FerryService's SetPolicy RPC.
 	FerryServiceSetPolicyProcedure = "/ferry.v1.FerryService/SetPolicy"
+	// FerryServiceHoldVMsProcedure is the fully-qualified name of the FerryService's HoldVMs RPC.
+	FerryServiceHoldVMsProcedure = "/ferry.v1.FerryService/HoldVMs"
+	// FerryServiceListVMHoldsProcedure is the fully-qualified name of the FerryService's ListVMHolds
+	// RPC.
+	FerryServiceListVMHoldsProcedure = "/ferry.v1.FerryService/ListVMHolds"
+	// FerryServiceListMovesProcedure is the fully-qualified name of the FerryService's ListMoves RPC.
+	FerryServiceListMovesProcedure = "/ferry.v1.FerryService/ListMoves"
 	// FerryServiceSetVirtualIPsProcedure is the fully-qualified name of the FerryService's
 	// SetVirtualIPs RPC.
 	FerryServiceSetVirtualIPsProcedure = "/ferry.v1.FerryService/SetVirtualIPs"
 	// FerryServiceRecoverVMProcedure is the fully-qualified name of the FerryService's RecoverVM RPC.
 	FerryServiceRecoverVMProcedure = "/ferry.v1.FerryService/RecoverVM"
+	// FerryServiceListAllowedProcedure is the fully-qualified name of the FerryService's ListAllowed
+	// RPC.
+	FerryServiceListAllowedProcedure = "/ferry.v1.FerryService/ListAllowed"
+	// FerryServiceAllowProcedure is the fully-qualified name of the FerryService's Allow RPC.
+	FerryServiceAllowProcedure = "/ferry.v1.FerryService/Allow"
+	// FerryServiceGetStorageProcedure is the fully-qualified name of the FerryService's GetStorage RPC.
+	FerryServiceGetStorageProcedure = "/ferry.v1.FerryService/GetStorage"
+	// FerryServiceSetStorageProcedure is the fully-qualified name of the FerryService's SetStorage RPC.
+	FerryServiceSetStorageProcedure = "/ferry.v1.FerryService/SetStorage"
 	// FerryServiceCreateNetworkProcedure is the fully-qualified name of the FerryService's
 	// CreateNetwork RPC.
 	FerryServiceCreateNetworkProcedure = "/ferry.v1.FerryService/CreateNetwork"
@@ -162,6 +178,13 @@ type FerryServiceClient interface {
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
+	// HoldVMs keeps jobs from moving or restarting VMs until a time, or lifts such holds. It returns once
+	// no move of theirs is under way, and is `aborted` if one could not be stopped; the hold then stands.
+	HoldVMs(context.Context, *HoldVMsRequest) (*HoldVMsResponse, error)
+	// ListVMHolds lists those holds.
+	ListVMHolds(context.Context, *ListVMHoldsRequest) (*ListVMHoldsResponse, error)
+	// ListMoves says what each move of the last 100 days has cost its VM.
+	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	// SetVirtualIPs changes which addresses VMs may hold besides their own. It returns
 	// when their hosts obey the change.
 	SetVirtualIPs(context.Context, *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error)
@@ -169,6 +192,14 @@ type FerryServiceClient interface {
 	// or lost VM again. It is `failed_precondition` while the destination could
 	// still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
+	// ListAllowed lists what the fleet lets a domain use when it comes from another host.
+	ListAllowed(context.Context, *ListAllowedRequest) (*ListAllowedResponse, error)
+	// Allow changes that list. Every check that begins after it has returned goes by the new list.
+	Allow(context.Context, *AllowRequest) (*AllowResponse, error)
+	// GetStorage says how fast moves may read the shared storage.
+	GetStorage(context.Context, *GetStorageRequest) (*GetStorageResponse, error)
+	// SetStorage states what that storage can spare, for the moves under way too.
+	SetStorage(context.Context, *SetStorageRequest) (*SetStorageResponse, error)
 	// CreateNetwork gives a tenant that has no VMs addresses of its own. If the tenant
 	// has another network, that is `already_exists`.
 	CreateNetwork(context.Context, *CreateNetworkRequest) (*CreateNetworkResponse, error)
@@ -323,6 +354,26 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("SetPolicy")),
 			connect.WithClientOptions(opts...),
 		),
+		holdVMs: connect.NewClient[HoldVMsRequest, HoldVMsResponse](
+			httpClient,
+			baseURL+FerryServiceHoldVMsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("HoldVMs")),
+			connect.WithClientOptions(opts...),
+		),
+		listVMHolds: connect.NewClient[ListVMHoldsRequest, ListVMHoldsResponse](
+			httpClient,
+			baseURL+FerryServiceListVMHoldsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListVMHolds")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listMoves: connect.NewClient[ListMovesRequest, ListMovesResponse](
+			httpClient,
+			baseURL+FerryServiceListMovesProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListMoves")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		setVirtualIPs: connect.NewClient[SetVirtualIPsRequest, SetVirtualIPsResponse](
 			httpClient,
 			baseURL+FerryServiceSetVirtualIPsProcedure,
@@ -333,6 +384,32 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+FerryServiceRecoverVMProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("RecoverVM")),
+			connect.WithClientOptions(opts...),
+		),
+		listAllowed: connect.NewClient[ListAllowedRequest, ListAllowedResponse](
+			httpClient,
+			baseURL+FerryServiceListAllowedProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListAllowed")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		allow: connect.NewClient[AllowRequest, AllowResponse](
+			httpClient,
+			baseURL+FerryServiceAllowProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("Allow")),
+			connect.WithClientOptions(opts...),
+		),
+		getStorage: connect.NewClient[GetStorageRequest, GetStorageResponse](
+			httpClient,
+			baseURL+FerryServiceGetStorageProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("GetStorage")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		setStorage: connect.NewClient[SetStorageRequest, SetStorageResponse](
+			httpClient,
+			baseURL+FerryServiceSetStorageProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("SetStorage")),
 			connect.WithClientOptions(opts...),
 		),
 		createNetwork: connect.NewClient[CreateNetworkRequest, CreateNetworkResponse](
@@ -529,8 +606,15 @@ type ferryServiceClient struct {
 	deleteVMs        *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
 	discardCopy      *connect.Client[DiscardCopyRequest, DiscardCopyResponse]
 	setPolicy        *connect.Client[SetPolicyRequest, SetPolicyResponse]
+	holdVMs          *connect.Client[HoldVMsRequest, HoldVMsResponse]
+	listVMHolds      *connect.Client[ListVMHoldsRequest, ListVMHoldsResponse]
+	listMoves        *connect.Client[ListMovesRequest, ListMovesResponse]
 	setVirtualIPs    *connect.Client[SetVirtualIPsRequest, SetVirtualIPsResponse]
 	recoverVM        *connect.Client[RecoverVMRequest, RecoverVMResponse]
+	listAllowed      *connect.Client[ListAllowedRequest, ListAllowedResponse]
+	allow            *connect.Client[AllowRequest, AllowResponse]
+	getStorage       *connect.Client[GetStorageRequest, GetStorageResponse]
+	setStorage       *connect.Client[SetStorageRequest, SetStorageResponse]
 	createNetwork    *connect.Client[CreateNetworkRequest, CreateNetworkResponse]
 	listNetworks     *connect.Client[ListNetworksRequest, ListNetworksResponse]
 	deleteNetwork    *connect.Client[DeleteNetworkRequest, DeleteNetworkResponse]
@@ -660,6 +744,33 @@ func (c *ferryServiceClient) SetPolicy(ctx context.Context, req *SetPolicyReques
 	return nil, err
 }
 
+// HoldVMs calls ferry.v1.FerryService.HoldVMs.
+func (c *ferryServiceClient) HoldVMs(ctx context.Context, req *HoldVMsRequest) (*HoldVMsResponse, error) {
+	response, err := c.holdVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListVMHolds calls ferry.v1.FerryService.ListVMHolds.
+func (c *ferryServiceClient) ListVMHolds(ctx context.Context, req *ListVMHoldsRequest) (*ListVMHoldsResponse, error) {
+	response, err := c.listVMHolds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMoves calls ferry.v1.FerryService.ListMoves.
+func (c *ferryServiceClient) ListMoves(ctx context.Context, req *ListMovesRequest) (*ListMovesResponse, error) {
+	response, err := c.listMoves.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetVirtualIPs calls ferry.v1.FerryService.SetVirtualIPs.
 func (c *ferryServiceClient) SetVirtualIPs(ctx context.Context, req *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error) {
 	response, err := c.setVirtualIPs.CallUnary(ctx, connect.NewRequest(req))
@@ -672,6 +783,42 @@ func (c *ferryServiceClient) SetVirtualIPs(ctx context.Context, req *SetVirtualI
 // RecoverVM calls ferry.v1.FerryService.RecoverVM.
 func (c *ferryServiceClient) RecoverVM(ctx context.Context, req *RecoverVMRequest) (*RecoverVMResponse, error) {
 	response, err := c.recoverVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAllowed calls ferry.v1.FerryService.ListAllowed.
+func (c *ferryServiceClient) ListAllowed(ctx context.Context, req *ListAllowedRequest) (*ListAllowedResponse, error) {
+	response, err := c.listAllowed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Allow calls ferry.v1.FerryService.Allow.
+func (c *ferryServiceClient) Allow(ctx context.Context, req *AllowRequest) (*AllowResponse, error) {
+	response, err := c.allow.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetStorage calls ferry.v1.FerryService.GetStorage.
+func (c *ferryServiceClient) GetStorage(ctx context.Context, req *GetStorageRequest) (*GetStorageResponse, error) {
+	response, err := c.getStorage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetStorage calls ferry.v1.FerryService.SetStorage.
+func (c *ferryServiceClient) SetStorage(ctx context.Context, req *SetStorageRequest) (*SetStorageResponse, error) {
+	response, err := c.setStorage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -955,6 +1102,13 @@ type FerryServiceHandler interface {
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
+	// HoldVMs keeps jobs from moving or restarting VMs until a time, or lifts such holds. It returns once
+	// no move of theirs is under way, and is `aborted` if one could not be stopped; the hold then stands.
+	HoldVMs(context.Context, *HoldVMsRequest) (*HoldVMsResponse, error)
+	// ListVMHolds lists those holds.
+	ListVMHolds(context.Context, *ListVMHoldsRequest) (*ListVMHoldsResponse, error)
+	// ListMoves says what each move of the last 100 days has cost its VM.
+	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	// SetVirtualIPs changes which addresses VMs may hold besides their own. It returns
 	// when their hosts obey the change.
 	SetVirtualIPs(context.Context, *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error)
@@ -962,6 +1116,14 @@ type FerryServiceHandler interface {
 	// or lost VM again. It is `failed_precondition` while the destination could
 	// still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
+	// ListAllowed lists what the fleet lets a domain use when it comes from another host.
+	ListAllowed(context.Context, *ListAllowedRequest) (*ListAllowedResponse, error)
+	// Allow changes that list. Every check that begins after it has returned goes by the new list.
+	Allow(context.Context, *AllowRequest) (*AllowResponse, error)
+	// GetStorage says how fast moves may read the shared storage.
+	GetStorage(context.Context, *GetStorageRequest) (*GetStorageResponse, error)
+	// SetStorage states what that storage can spare, for the moves under way too.
+	SetStorage(context.Context, *SetStorageRequest) (*SetStorageResponse, error)
 	// CreateNetwork gives a tenant that has no VMs addresses of its own. If the tenant
 	// has another network, that is `already_exists`.
 	CreateNetwork(context.Context, *CreateNetworkRequest) (*CreateNetworkResponse, error)
@@ -1112,6 +1274,26 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("SetPolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceHoldVMsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceHoldVMsProcedure,
+		svc.HoldVMs,
+		connect.WithSchema(ferryServiceMethods.ByName("HoldVMs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListVMHoldsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListVMHoldsProcedure,
+		svc.ListVMHolds,
+		connect.WithSchema(ferryServiceMethods.ByName("ListVMHolds")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListMovesHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListMovesProcedure,
+		svc.ListMoves,
+		connect.WithSchema(ferryServiceMethods.ByName("ListMoves")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceSetVirtualIPsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceSetVirtualIPsProcedure,
 		svc.SetVirtualIPs,
@@ -1122,6 +1304,32 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceRecoverVMProcedure,
 		svc.RecoverVM,
 		connect.WithSchema(ferryServiceMethods.ByName("RecoverVM")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListAllowedHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListAllowedProcedure,
+		svc.ListAllowed,
+		connect.WithSchema(ferryServiceMethods.ByName("ListAllowed")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceAllowHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceAllowProcedure,
+		svc.Allow,
+		connect.WithSchema(ferryServiceMethods.ByName("Allow")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceGetStorageHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceGetStorageProcedure,
+		svc.GetStorage,
+		connect.WithSchema(ferryServiceMethods.ByName("GetStorage")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceSetStorageHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceSetStorageProcedure,
+		svc.SetStorage,
+		connect.WithSchema(ferryServiceMethods.ByName("SetStorage")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceCreateNetworkHandler := connect.NewUnaryHandlerSimple(
@@ -1326,10 +1534,24 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceDiscardCopyHandler.ServeHTTP(w, r)
 		case FerryServiceSetPolicyProcedure:
 			ferryServiceSetPolicyHandler.ServeHTTP(w, r)
+		case FerryServiceHoldVMsProcedure:
+			ferryServiceHoldVMsHandler.ServeHTTP(w, r)
+		case FerryServiceListVMHoldsProcedure:
+			ferryServiceListVMHoldsHandler.ServeHTTP(w, r)
+		case FerryServiceListMovesProcedure:
+			ferryServiceListMovesHandler.ServeHTTP(w, r)
 		case FerryServiceSetVirtualIPsProcedure:
 			ferryServiceSetVirtualIPsHandler.ServeHTTP(w, r)
 		case FerryServiceRecoverVMProcedure:
 			ferryServiceRecoverVMHandler.ServeHTTP(w, r)
+		case FerryServiceListAllowedProcedure:
+			ferryServiceListAllowedHandler.ServeHTTP(w, r)
+		case FerryServiceAllowProcedure:
+			ferryServiceAllowHandler.ServeHTTP(w, r)
+		case FerryServiceGetStorageProcedure:
+			ferryServiceGetStorageHandler.ServeHTTP(w, r)
+		case FerryServiceSetStorageProcedure:
+			ferryServiceSetStorageHandler.ServeHTTP(w, r)
 		case FerryServiceCreateNetworkProcedure:
 			ferryServiceCreateNetworkHandler.ServeHTTP(w, r)
 		case FerryServiceListNetworksProcedure:
@@ -1439,12 +1661,40 @@ func (UnimplementedFerryServiceHandler) SetPolicy(context.Context, *SetPolicyReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SetPolicy is not implemented"))
 }
 
+func (UnimplementedFerryServiceHandler) HoldVMs(context.Context, *HoldVMsRequest) (*HoldVMsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.HoldVMs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListVMHolds(context.Context, *ListVMHoldsRequest) (*ListVMHoldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListVMHolds is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListMoves is not implemented"))
+}
+
 func (UnimplementedFerryServiceHandler) SetVirtualIPs(context.Context, *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SetVirtualIPs is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RecoverVM is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListAllowed(context.Context, *ListAllowedRequest) (*ListAllowedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListAllowed is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) Allow(context.Context, *AllowRequest) (*AllowResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.Allow is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) GetStorage(context.Context, *GetStorageRequest) (*GetStorageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.GetStorage is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) SetStorage(context.Context, *SetStorageRequest) (*SetStorageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SetStorage is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) CreateNetwork(context.Context, *CreateNetworkRequest) (*CreateNetworkResponse, error) {

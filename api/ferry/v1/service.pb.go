@@ -2088,6 +2088,409 @@ func (x *MarkHostsResponse) GetHosts() []*Host {
 	return nil
 }
 
+type ListAllowedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAllowedRequest) Reset() {
+	*x = ListAllowedRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAllowedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAllowedRequest) ProtoMessage() {}
+
+func (x *ListAllowedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAllowedRequest.ProtoReflect.Descriptor instead.
+func (*ListAllowedRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+}
+
+type ListAllowedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order, such as `disks:/srv/images` and `rbd://10.0.5.1:6789/guests`.
+	Entries       []string `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAllowedResponse) Reset() {
+	*x = ListAllowedResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAllowedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAllowedResponse) ProtoMessage() {}
+
+func (x *ListAllowedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAllowedResponse.ProtoReflect.Descriptor instead.
+func (*ListAllowedResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ListAllowedResponse) GetEntries() []string {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type AllowRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Add   []string               `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
+	// One that is not in the list is no error.
+	Remove        []string `protobuf:"bytes,2,rep,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowRequest) Reset() {
+	*x = AllowRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowRequest) ProtoMessage() {}
+
+func (x *AllowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowRequest.ProtoReflect.Descriptor instead.
+func (*AllowRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *AllowRequest) GetAdd() []string {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *AllowRequest) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+type AllowResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The whole list, as it now is.
+	Entries       []string `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowResponse) Reset() {
+	*x = AllowResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowResponse) ProtoMessage() {}
+
+func (x *AllowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowResponse.ProtoReflect.Descriptor instead.
+func (*AllowResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *AllowResponse) GetEntries() []string {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Storage is what all moves together may read from shared storage, in bytes a second.
+type Storage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the operator has stated. Left out: Ferry goes by the storage's latency.
+	Spare *float64 `protobuf:"fixed64,1,opt,name=spare,proto3,oneof" json:"spare,omitempty"`
+	// What they may read now.
+	Budget        float64 `protobuf:"fixed64,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Storage) Reset() {
+	*x = Storage{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Storage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Storage) ProtoMessage() {}
+
+func (x *Storage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Storage.ProtoReflect.Descriptor instead.
+func (*Storage) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Storage) GetSpare() float64 {
+	if x != nil && x.Spare != nil {
+		return *x.Spare
+	}
+	return 0
+}
+
+func (x *Storage) GetBudget() float64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+type GetStorageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStorageRequest) Reset() {
+	*x = GetStorageRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStorageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStorageRequest) ProtoMessage() {}
+
+func (x *GetStorageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStorageRequest.ProtoReflect.Descriptor instead.
+func (*GetStorageRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+}
+
+type GetStorageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Storage       *Storage               `protobuf:"bytes,1,opt,name=storage,proto3" json:"storage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStorageResponse) Reset() {
+	*x = GetStorageResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStorageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStorageResponse) ProtoMessage() {}
+
+func (x *GetStorageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStorageResponse.ProtoReflect.Descriptor instead.
+func (*GetStorageResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *GetStorageResponse) GetStorage() *Storage {
+	if x != nil {
+		return x.Storage
+	}
+	return nil
+}
+
+type SetStorageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Storage. Zero forbids the reads.
+	Spare         *float64 `protobuf:"fixed64,1,opt,name=spare,proto3,oneof" json:"spare,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStorageRequest) Reset() {
+	*x = SetStorageRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStorageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStorageRequest) ProtoMessage() {}
+
+func (x *SetStorageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStorageRequest.ProtoReflect.Descriptor instead.
+func (*SetStorageRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SetStorageRequest) GetSpare() float64 {
+	if x != nil && x.Spare != nil {
+		return *x.Spare
+	}
+	return 0
+}
+
+type SetStorageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Storage       *Storage               `protobuf:"bytes,1,opt,name=storage,proto3" json:"storage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStorageResponse) Reset() {
+	*x = SetStorageResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStorageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStorageResponse) ProtoMessage() {}
+
+func (x *SetStorageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStorageResponse.ProtoReflect.Descriptor instead.
+func (*SetStorageResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *SetStorageResponse) GetStorage() *Storage {
+	if x != nil {
+		return x.Storage
+	}
+	return nil
+}
+
 type LabelHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host or a rack.
@@ -2100,7 +2503,7 @@ type LabelHostsRequest struct {
 
 func (x *LabelHostsRequest) Reset() {
 	*x = LabelHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2515,7 @@ func (x *LabelHostsRequest) String() string {
 func (*LabelHostsRequest) ProtoMessage() {}
 
 func (x *LabelHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2528,7 @@ func (x *LabelHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelHostsRequest.ProtoReflect.Descriptor instead.
 func (*LabelHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LabelHostsRequest) GetPlace() string {
@@ -2153,7 +2556,7 @@ type LabelHostsResponse struct {
 
 func (x *LabelHostsResponse) Reset() {
 	*x = LabelHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2568,7 @@ func (x *LabelHostsResponse) String() string {
 func (*LabelHostsResponse) ProtoMessage() {}
 
 func (x *LabelHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2581,7 @@ func (x *LabelHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelHostsResponse.ProtoReflect.Descriptor instead.
 func (*LabelHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LabelHostsResponse) GetHosts() []*Host {
@@ -2211,7 +2614,7 @@ type FenceHostsRequest struct {
 
 func (x *FenceHostsRequest) Reset() {
 	*x = FenceHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2626,7 @@ func (x *FenceHostsRequest) String() string {
 func (*FenceHostsRequest) ProtoMessage() {}
 
 func (x *FenceHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2639,7 @@ func (x *FenceHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostsRequest.ProtoReflect.Descriptor instead.
 func (*FenceHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FenceHostsRequest) GetPlace() string {
@@ -2276,7 +2679,7 @@ type FenceHostsResponse struct {
 
 func (x *FenceHostsResponse) Reset() {
 	*x = FenceHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2691,7 @@ func (x *FenceHostsResponse) String() string {
 func (*FenceHostsResponse) ProtoMessage() {}
 
 func (x *FenceHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2704,7 @@ func (x *FenceHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostsResponse.ProtoReflect.Descriptor instead.
 func (*FenceHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FenceHostsResponse) GetHosts() []*Host {
@@ -2322,7 +2725,7 @@ type EvacuateHostRequest struct {
 
 func (x *EvacuateHostRequest) Reset() {
 	*x = EvacuateHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2737,7 @@ func (x *EvacuateHostRequest) String() string {
 func (*EvacuateHostRequest) ProtoMessage() {}
 
 func (x *EvacuateHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2750,7 @@ func (x *EvacuateHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvacuateHostRequest.ProtoReflect.Descriptor instead.
 func (*EvacuateHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvacuateHostRequest) GetHost() string {
@@ -2378,7 +2781,7 @@ type EvacuateHostResponse struct {
 
 func (x *EvacuateHostResponse) Reset() {
 	*x = EvacuateHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2793,7 @@ func (x *EvacuateHostResponse) String() string {
 func (*EvacuateHostResponse) ProtoMessage() {}
 
 func (x *EvacuateHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2806,7 @@ func (x *EvacuateHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvacuateHostResponse.ProtoReflect.Descriptor instead.
 func (*EvacuateHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvacuateHostResponse) GetVms() []*VM {
@@ -2437,7 +2840,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2852,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2865,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -2484,7 +2887,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2899,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2912,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -2534,7 +2937,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2949,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2962,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 type ListMaintenancesResponse struct {
@@ -2573,7 +2976,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2988,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +3001,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -2630,7 +3033,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +3045,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +3058,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -2695,7 +3098,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +3110,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +3123,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -2759,7 +3162,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3174,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3187,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 type ListLaggingResponse struct {
@@ -2798,7 +3201,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +3213,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +3226,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -2851,7 +3254,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3266,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3279,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Laggard) GetName() string {
@@ -2901,7 +3304,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3316,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3329,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 type AuditRoutesResponse struct {
@@ -2943,7 +3346,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3358,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3371,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -3014,7 +3417,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3429,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3442,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -3090,7 +3493,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3505,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3518,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -3179,7 +3582,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3594,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3607,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -3231,7 +3634,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3646,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3659,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -3275,7 +3678,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3690,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3703,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -3319,7 +3722,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3734,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3747,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -3364,14 +3767,17 @@ type SteerJobRequest struct {
 	// stay where they are, and a drain's hosts stay closed.
 	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// A new cap. Zero: none.
-	Bandwidth     *float64 `protobuf:"fixed64,4,opt,name=bandwidth,proto3,oneof" json:"bandwidth,omitempty"`
+	Bandwidth *float64 `protobuf:"fixed64,4,opt,name=bandwidth,proto3,oneof" json:"bandwidth,omitempty"`
+	// A later end for the job's window, counted from the window's start. It takes effect once it is
+	// stored. A request with it may change nothing else.
+	Deadline      *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3789,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3802,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -3427,6 +3833,13 @@ func (x *SteerJobRequest) GetBandwidth() float64 {
 	return 0
 }
 
+func (x *SteerJobRequest) GetDeadline() *durationpb.Duration {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 // The job, without its moves.
 type SteerJobResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3437,7 +3850,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3862,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3875,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -3481,7 +3894,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3906,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3919,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -3525,7 +3938,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3950,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3963,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -3572,7 +3985,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[63]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3997,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[63]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +4010,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -3623,7 +4036,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[64]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +4048,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[64]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +4061,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3662,7 +4075,7 @@ var File_api_ferry_v1_service_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1aapi/ferry/v1/network.proto\x1a\x1aapi/ferry/v1/rollout.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1aapi/ferry/v1/network.proto\x1a\x1aapi/ferry/v1/rollout.proto\x1a\x19api/ferry/v1/tenant.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
 	"\x10GetLeaderRequest\"A\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3807,7 +4220,27 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\t_cordonedB\a\n" +
 	"\x05_down\"9\n" +
 	"\x11MarkHostsResponse\x12$\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"\xa5\x01\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"\x14\n" +
+	"\x12ListAllowedRequest\"/\n" +
+	"\x13ListAllowedResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\tR\aentries\"8\n" +
+	"\fAllowRequest\x12\x10\n" +
+	"\x03add\x18\x01 \x03(\tR\x03add\x12\x16\n" +
+	"\x06remove\x18\x02 \x03(\tR\x06remove\")\n" +
+	"\rAllowResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\tR\aentries\"F\n" +
+	"\aStorage\x12\x19\n" +
+	"\x05spare\x18\x01 \x01(\x01H\x00R\x05spare\x88\x01\x01\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\x01R\x06budgetB\b\n" +
+	"\x06_spare\"\x13\n" +
+	"\x11GetStorageRequest\"A\n" +
+	"\x12GetStorageResponse\x12+\n" +
+	"\astorage\x18\x01 \x01(\v2\x11.ferry.v1.StorageR\astorage\"8\n" +
+	"\x11SetStorageRequest\x12\x19\n" +
+	"\x05spare\x18\x01 \x01(\x01H\x00R\x05spare\x88\x01\x01B\b\n" +
+	"\x06_spare\"A\n" +
+	"\x12SetStorageResponse\x12+\n" +
+	"\astorage\x18\x01 \x01(\v2\x11.ferry.v1.StorageR\astorage\"\xa5\x01\n" +
 	"\x11LabelHostsRequest\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12?\n" +
 	"\x06labels\x18\x02 \x03(\v2'.ferry.v1.LabelHostsRequest.LabelsEntryR\x06labels\x1a9\n" +
@@ -3887,12 +4320,13 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x0fWatchJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"3\n" +
 	"\x10WatchJobResponse\x12\x1f\n" +
-	"\x03job\x18\x01 \x01(\v2\r.ferry.v1.JobR\x03job\"\x92\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\r.ferry.v1.JobR\x03job\"\xc9\x01\n" +
 	"\x0fSteerJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12!\n" +
-	"\tbandwidth\x18\x04 \x01(\x01H\x01R\tbandwidth\x88\x01\x01B\t\n" +
+	"\tbandwidth\x18\x04 \x01(\x01H\x01R\tbandwidth\x88\x01\x01\x125\n" +
+	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadlineB\t\n" +
 	"\a_pausedB\f\n" +
 	"\n" +
 	"_bandwidth\"3\n" +
@@ -3906,7 +4340,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x9d\x18\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x9b\x1c\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3920,9 +4354,18 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"UseConsole\x12\x1b.ferry.v1.UseConsoleRequest\x1a\x1c.ferry.v1.UseConsoleResponse\x12D\n" +
 	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12J\n" +
 	"\vDiscardCopy\x12\x1c.ferry.v1.DiscardCopyRequest\x1a\x1d.ferry.v1.DiscardCopyResponse\x12D\n" +
-	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12P\n" +
+	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12>\n" +
+	"\aHoldVMs\x12\x18.ferry.v1.HoldVMsRequest\x1a\x19.ferry.v1.HoldVMsResponse\x12O\n" +
+	"\vListVMHolds\x12\x1c.ferry.v1.ListVMHoldsRequest\x1a\x1d.ferry.v1.ListVMHoldsResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\tListMoves\x12\x1a.ferry.v1.ListMovesRequest\x1a\x1b.ferry.v1.ListMovesResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\rSetVirtualIPs\x12\x1e.ferry.v1.SetVirtualIPsRequest\x1a\x1f.ferry.v1.SetVirtualIPsResponse\x12D\n" +
-	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12P\n" +
+	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12O\n" +
+	"\vListAllowed\x12\x1c.ferry.v1.ListAllowedRequest\x1a\x1d.ferry.v1.ListAllowedResponse\"\x03\x90\x02\x01\x128\n" +
+	"\x05Allow\x12\x16.ferry.v1.AllowRequest\x1a\x17.ferry.v1.AllowResponse\x12L\n" +
+	"\n" +
+	"GetStorage\x12\x1b.ferry.v1.GetStorageRequest\x1a\x1c.ferry.v1.GetStorageResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\n" +
+	"SetStorage\x12\x1b.ferry.v1.SetStorageRequest\x1a\x1c.ferry.v1.SetStorageResponse\x12P\n" +
 	"\rCreateNetwork\x12\x1e.ferry.v1.CreateNetworkRequest\x1a\x1f.ferry.v1.CreateNetworkResponse\x12R\n" +
 	"\fListNetworks\x12\x1d.ferry.v1.ListNetworksRequest\x1a\x1e.ferry.v1.ListNetworksResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\rDeleteNetwork\x12\x1e.ferry.v1.DeleteNetworkRequest\x1a\x1f.ferry.v1.DeleteNetworkResponse\x12I\n" +
@@ -3968,7 +4411,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -4006,205 +4449,237 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*ReaddressHostResponse)(nil),    // 33: ferry.v1.ReaddressHostResponse
 	(*MarkHostsRequest)(nil),         // 34: ferry.v1.MarkHostsRequest
 	(*MarkHostsResponse)(nil),        // 35: ferry.v1.MarkHostsResponse
-	(*LabelHostsRequest)(nil),        // 36: ferry.v1.LabelHostsRequest
-	(*LabelHostsResponse)(nil),       // 37: ferry.v1.LabelHostsResponse
-	(*FenceHostsRequest)(nil),        // 38: ferry.v1.FenceHostsRequest
-	(*FenceHostsResponse)(nil),       // 39: ferry.v1.FenceHostsResponse
-	(*EvacuateHostRequest)(nil),      // 40: ferry.v1.EvacuateHostRequest
-	(*EvacuateHostResponse)(nil),     // 41: ferry.v1.EvacuateHostResponse
-	(*UndrainRequest)(nil),           // 42: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 43: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 44: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 45: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 46: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 47: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 48: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 49: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 50: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 51: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 52: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 53: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 54: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 55: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 56: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 57: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 58: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 59: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 60: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 61: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 62: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 63: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 64: ferry.v1.ListJobsResponse
-	nil,                              // 65: ferry.v1.AdoptDomainsRequest.JoinEntry
-	nil,                              // 66: ferry.v1.AdoptDomainsRequest.IpsEntry
-	nil,                              // 67: ferry.v1.AdoptDomainsResponse.FailuresEntry
-	nil,                              // 68: ferry.v1.StopVMsRequest.SequencesEntry
-	nil,                              // 69: ferry.v1.DeleteVMsRequest.MacsEntry
-	nil,                              // 70: ferry.v1.LabelHostsRequest.LabelsEntry
-	(*Policy)(nil),                   // 71: ferry.v1.Policy
-	(*VM)(nil),                       // 72: ferry.v1.VM
-	(*Spec)(nil),                     // 73: ferry.v1.Spec
-	(*durationpb.Duration)(nil),      // 74: google.protobuf.Duration
-	(*Host)(nil),                     // 75: ferry.v1.Host
-	(*Blocker)(nil),                  // 76: ferry.v1.Blocker
-	(*Maintenance)(nil),              // 77: ferry.v1.Maintenance
-	(*Order)(nil),                    // 78: ferry.v1.Order
-	(*Job)(nil),                      // 79: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 80: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 81: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 82: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 83: ferry.v1.DeleteNetworkRequest
-	(*SubmitRolloutRequest)(nil),     // 84: ferry.v1.SubmitRolloutRequest
-	(*GetRolloutRequest)(nil),        // 85: ferry.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),      // 86: ferry.v1.ListRolloutsRequest
-	(*SteerRolloutRequest)(nil),      // 87: ferry.v1.SteerRolloutRequest
-	(*RestoreRolloutRequest)(nil),    // 88: ferry.v1.RestoreRolloutRequest
-	(*ClaimRackRequest)(nil),         // 89: ferry.v1.ClaimRackRequest
-	(*ReleaseRackRequest)(nil),       // 90: ferry.v1.ReleaseRackRequest
-	(*ListEventsResponse)(nil),       // 91: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 92: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 93: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 94: ferry.v1.DeleteNetworkResponse
-	(*SubmitRolloutResponse)(nil),    // 95: ferry.v1.SubmitRolloutResponse
-	(*GetRolloutResponse)(nil),       // 96: ferry.v1.GetRolloutResponse
-	(*ListRolloutsResponse)(nil),     // 97: ferry.v1.ListRolloutsResponse
-	(*SteerRolloutResponse)(nil),     // 98: ferry.v1.SteerRolloutResponse
-	(*RestoreRolloutResponse)(nil),   // 99: ferry.v1.RestoreRolloutResponse
-	(*ClaimRackResponse)(nil),        // 100: ferry.v1.ClaimRackResponse
-	(*ReleaseRackResponse)(nil),      // 101: ferry.v1.ReleaseRackResponse
+	(*ListAllowedRequest)(nil),       // 36: ferry.v1.ListAllowedRequest
+	(*ListAllowedResponse)(nil),      // 37: ferry.v1.ListAllowedResponse
+	(*AllowRequest)(nil),             // 38: ferry.v1.AllowRequest
+	(*AllowResponse)(nil),            // 39: ferry.v1.AllowResponse
+	(*Storage)(nil),                  // 40: ferry.v1.Storage
+	(*GetStorageRequest)(nil),        // 41: ferry.v1.GetStorageRequest
+	(*GetStorageResponse)(nil),       // 42: ferry.v1.GetStorageResponse
+	(*SetStorageRequest)(nil),        // 43: ferry.v1.SetStorageRequest
+	(*SetStorageResponse)(nil),       // 44: ferry.v1.SetStorageResponse
+	(*LabelHostsRequest)(nil),        // 45: ferry.v1.LabelHostsRequest
+	(*LabelHostsResponse)(nil),       // 46: ferry.v1.LabelHostsResponse
+	(*FenceHostsRequest)(nil),        // 47: ferry.v1.FenceHostsRequest
+	(*FenceHostsResponse)(nil),       // 48: ferry.v1.FenceHostsResponse
+	(*EvacuateHostRequest)(nil),      // 49: ferry.v1.EvacuateHostRequest
+	(*EvacuateHostResponse)(nil),     // 50: ferry.v1.EvacuateHostResponse
+	(*UndrainRequest)(nil),           // 51: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 52: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 53: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 54: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 55: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 56: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 57: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 58: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 59: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 60: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 61: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 62: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 63: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 64: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 65: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 66: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 67: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 68: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 69: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 70: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 71: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 72: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 73: ferry.v1.ListJobsResponse
+	nil,                              // 74: ferry.v1.AdoptDomainsRequest.JoinEntry
+	nil,                              // 75: ferry.v1.AdoptDomainsRequest.IpsEntry
+	nil,                              // 76: ferry.v1.AdoptDomainsResponse.FailuresEntry
+	nil,                              // 77: ferry.v1.StopVMsRequest.SequencesEntry
+	nil,                              // 78: ferry.v1.DeleteVMsRequest.MacsEntry
+	nil,                              // 79: ferry.v1.LabelHostsRequest.LabelsEntry
+	(*Policy)(nil),                   // 80: ferry.v1.Policy
+	(*VM)(nil),                       // 81: ferry.v1.VM
+	(*Spec)(nil),                     // 82: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 83: google.protobuf.Duration
+	(*Host)(nil),                     // 84: ferry.v1.Host
+	(*Blocker)(nil),                  // 85: ferry.v1.Blocker
+	(*Maintenance)(nil),              // 86: ferry.v1.Maintenance
+	(*Order)(nil),                    // 87: ferry.v1.Order
+	(*Job)(nil),                      // 88: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 89: ferry.v1.ListEventsRequest
+	(*HoldVMsRequest)(nil),           // 90: ferry.v1.HoldVMsRequest
+	(*ListVMHoldsRequest)(nil),       // 91: ferry.v1.ListVMHoldsRequest
+	(*ListMovesRequest)(nil),         // 92: ferry.v1.ListMovesRequest
+	(*CreateNetworkRequest)(nil),     // 93: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 94: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 95: ferry.v1.DeleteNetworkRequest
+	(*SubmitRolloutRequest)(nil),     // 96: ferry.v1.SubmitRolloutRequest
+	(*GetRolloutRequest)(nil),        // 97: ferry.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),      // 98: ferry.v1.ListRolloutsRequest
+	(*SteerRolloutRequest)(nil),      // 99: ferry.v1.SteerRolloutRequest
+	(*RestoreRolloutRequest)(nil),    // 100: ferry.v1.RestoreRolloutRequest
+	(*ClaimRackRequest)(nil),         // 101: ferry.v1.ClaimRackRequest
+	(*ReleaseRackRequest)(nil),       // 102: ferry.v1.ReleaseRackRequest
+	(*ListEventsResponse)(nil),       // 103: ferry.v1.ListEventsResponse
+	(*HoldVMsResponse)(nil),          // 104: ferry.v1.HoldVMsResponse
+	(*ListVMHoldsResponse)(nil),      // 105: ferry.v1.ListVMHoldsResponse
+	(*ListMovesResponse)(nil),        // 106: ferry.v1.ListMovesResponse
+	(*CreateNetworkResponse)(nil),    // 107: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 108: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 109: ferry.v1.DeleteNetworkResponse
+	(*SubmitRolloutResponse)(nil),    // 110: ferry.v1.SubmitRolloutResponse
+	(*GetRolloutResponse)(nil),       // 111: ferry.v1.GetRolloutResponse
+	(*ListRolloutsResponse)(nil),     // 112: ferry.v1.ListRolloutsResponse
+	(*SteerRolloutResponse)(nil),     // 113: ferry.v1.SteerRolloutResponse
+	(*RestoreRolloutResponse)(nil),   // 114: ferry.v1.RestoreRolloutResponse
+	(*ClaimRackResponse)(nil),        // 115: ferry.v1.ClaimRackResponse
+	(*ReleaseRackResponse)(nil),      // 116: ferry.v1.ReleaseRackResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
-	65,  // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
-	66,  // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
-	71,  // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
-	72,  // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
-	67,  // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
+	74,  // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
+	75,  // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
+	80,  // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	81,  // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	76,  // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
 	5,   // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	73,  // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	72,  // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	72,  // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	74,  // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	68,  // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
-	72,  // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	72,  // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	82,  // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	81,  // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	81,  // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	83,  // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	77,  // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
+	81,  // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	81,  // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
 	15,  // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
 	15,  // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	69,  // 15: ferry.v1.DeleteVMsRequest.macs:type_name -> ferry.v1.DeleteVMsRequest.MacsEntry
-	71,  // 16: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	72,  // 17: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	72,  // 18: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	72,  // 19: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	75,  // 20: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	75,  // 21: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	75,  // 22: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
-	75,  // 23: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	70,  // 24: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
-	75,  // 25: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
-	75,  // 26: ferry.v1.FenceHostsResponse.hosts:type_name -> ferry.v1.Host
-	72,  // 27: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
-	76,  // 28: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
-	75,  // 29: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	77,  // 30: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	74,  // 31: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	76,  // 32: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	50,  // 33: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
-	50,  // 34: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	54,  // 35: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	53,  // 36: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	78,  // 37: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	74,  // 38: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	79,  // 39: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	79,  // 40: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	79,  // 41: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	79,  // 42: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	79,  // 43: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,   // 44: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	80,  // 45: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,   // 46: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,   // 47: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,   // 48: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,   // 49: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11,  // 50: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13,  // 51: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16,  // 52: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18,  // 53: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20,  // 54: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22,  // 55: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24,  // 56: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	81,  // 57: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	82,  // 58: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	83,  // 59: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26,  // 60: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28,  // 61: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30,  // 62: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32,  // 63: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
-	34,  // 64: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	36,  // 65: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
-	38,  // 66: ferry.v1.FerryService.FenceHosts:input_type -> ferry.v1.FenceHostsRequest
-	40,  // 67: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
-	42,  // 68: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	44,  // 69: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	46,  // 70: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	48,  // 71: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	51,  // 72: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	55,  // 73: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	57,  // 74: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	59,  // 75: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	61,  // 76: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	63,  // 77: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	84,  // 78: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
-	85,  // 79: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
-	86,  // 80: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
-	87,  // 81: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
-	88,  // 82: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
-	89,  // 83: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
-	90,  // 84: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
-	1,   // 85: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	91,  // 86: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,   // 87: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,   // 88: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,   // 89: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10,  // 90: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12,  // 91: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14,  // 92: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17,  // 93: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19,  // 94: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21,  // 95: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23,  // 96: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25,  // 97: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	92,  // 98: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	93,  // 99: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	94,  // 100: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27,  // 101: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29,  // 102: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31,  // 103: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33,  // 104: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35,  // 105: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37,  // 106: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
-	39,  // 107: ferry.v1.FerryService.FenceHosts:output_type -> ferry.v1.FenceHostsResponse
-	41,  // 108: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
-	43,  // 109: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	45,  // 110: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	47,  // 111: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	49,  // 112: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	52,  // 113: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	56,  // 114: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	58,  // 115: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	60,  // 116: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	62,  // 117: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	64,  // 118: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	95,  // 119: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
-	96,  // 120: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
-	97,  // 121: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
-	98,  // 122: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
-	99,  // 123: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
-	100, // 124: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
-	101, // 125: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
-	85,  // [85:126] is the sub-list for method output_type
-	44,  // [44:85] is the sub-list for method input_type
-	44,  // [44:44] is the sub-list for extension type_name
-	44,  // [44:44] is the sub-list for extension extendee
-	0,   // [0:44] is the sub-list for field type_name
+	78,  // 15: ferry.v1.DeleteVMsRequest.macs:type_name -> ferry.v1.DeleteVMsRequest.MacsEntry
+	80,  // 16: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	81,  // 17: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	81,  // 18: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	81,  // 19: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	84,  // 20: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	84,  // 21: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	84,  // 22: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
+	84,  // 23: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	40,  // 24: ferry.v1.GetStorageResponse.storage:type_name -> ferry.v1.Storage
+	40,  // 25: ferry.v1.SetStorageResponse.storage:type_name -> ferry.v1.Storage
+	79,  // 26: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
+	84,  // 27: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
+	84,  // 28: ferry.v1.FenceHostsResponse.hosts:type_name -> ferry.v1.Host
+	81,  // 29: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
+	85,  // 30: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
+	84,  // 31: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	86,  // 32: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	83,  // 33: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	85,  // 34: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	59,  // 35: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
+	59,  // 36: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	63,  // 37: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	62,  // 38: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	87,  // 39: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	83,  // 40: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	88,  // 41: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	88,  // 42: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	83,  // 43: ferry.v1.SteerJobRequest.deadline:type_name -> google.protobuf.Duration
+	88,  // 44: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	88,  // 45: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	88,  // 46: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,   // 47: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	89,  // 48: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,   // 49: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,   // 50: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,   // 51: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,   // 52: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11,  // 53: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13,  // 54: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16,  // 55: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18,  // 56: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20,  // 57: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	90,  // 58: ferry.v1.FerryService.HoldVMs:input_type -> ferry.v1.HoldVMsRequest
+	91,  // 59: ferry.v1.FerryService.ListVMHolds:input_type -> ferry.v1.ListVMHoldsRequest
+	92,  // 60: ferry.v1.FerryService.ListMoves:input_type -> ferry.v1.ListMovesRequest
+	22,  // 61: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24,  // 62: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	36,  // 63: ferry.v1.FerryService.ListAllowed:input_type -> ferry.v1.ListAllowedRequest
+	38,  // 64: ferry.v1.FerryService.Allow:input_type -> ferry.v1.AllowRequest
+	41,  // 65: ferry.v1.FerryService.GetStorage:input_type -> ferry.v1.GetStorageRequest
+	43,  // 66: ferry.v1.FerryService.SetStorage:input_type -> ferry.v1.SetStorageRequest
+	93,  // 67: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	94,  // 68: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	95,  // 69: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26,  // 70: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28,  // 71: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30,  // 72: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32,  // 73: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34,  // 74: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	45,  // 75: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
+	47,  // 76: ferry.v1.FerryService.FenceHosts:input_type -> ferry.v1.FenceHostsRequest
+	49,  // 77: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
+	51,  // 78: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	53,  // 79: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	55,  // 80: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	57,  // 81: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	60,  // 82: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	64,  // 83: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	66,  // 84: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	68,  // 85: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	70,  // 86: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	72,  // 87: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	96,  // 88: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
+	97,  // 89: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
+	98,  // 90: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
+	99,  // 91: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
+	100, // 92: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
+	101, // 93: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
+	102, // 94: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
+	1,   // 95: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	103, // 96: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,   // 97: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,   // 98: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,   // 99: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10,  // 100: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12,  // 101: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14,  // 102: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17,  // 103: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19,  // 104: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21,  // 105: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	104, // 106: ferry.v1.FerryService.HoldVMs:output_type -> ferry.v1.HoldVMsResponse
+	105, // 107: ferry.v1.FerryService.ListVMHolds:output_type -> ferry.v1.ListVMHoldsResponse
+	106, // 108: ferry.v1.FerryService.ListMoves:output_type -> ferry.v1.ListMovesResponse
+	23,  // 109: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25,  // 110: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	37,  // 111: ferry.v1.FerryService.ListAllowed:output_type -> ferry.v1.ListAllowedResponse
+	39,  // 112: ferry.v1.FerryService.Allow:output_type -> ferry.v1.AllowResponse
+	42,  // 113: ferry.v1.FerryService.GetStorage:output_type -> ferry.v1.GetStorageResponse
+	44,  // 114: ferry.v1.FerryService.SetStorage:output_type -> ferry.v1.SetStorageResponse
+	107, // 115: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	108, // 116: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	109, // 117: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27,  // 118: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29,  // 119: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31,  // 120: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33,  // 121: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35,  // 122: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	46,  // 123: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
+	48,  // 124: ferry.v1.FerryService.FenceHosts:output_type -> ferry.v1.FenceHostsResponse
+	50,  // 125: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
+	52,  // 126: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	54,  // 127: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	56,  // 128: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	58,  // 129: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	61,  // 130: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	65,  // 131: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	67,  // 132: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	69,  // 133: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	71,  // 134: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	73,  // 135: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	110, // 136: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
+	111, // 137: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
+	112, // 138: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
+	113, // 139: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
+	114, // 140: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
+	115, // 141: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
+	116, // 142: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
+	95,  // [95:143] is the sub-list for method output_type
+	47,  // [47:95] is the sub-list for method input_type
+	47,  // [47:47] is the sub-list for extension type_name
+	47,  // [47:47] is the sub-list for extension extendee
+	0,   // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -4217,15 +4692,18 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_network_proto_init()
 	file_api_ferry_v1_rollout_proto_init()
+	file_api_ferry_v1_tenant_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -122,18 +122,34 @@ func Runs(state string) bool {
 const (
 	BlockedByCopy     = "copy"
 	BlockedByDomain   = "domain"
+	BlockedByHold     = "hold" // of a VM
 	BlockedByHook     = "hook" // a call of the move hook is under way
 	BlockedByHost     = "host"
+	BlockedByLeaving  = "leaving" // the old copy of a domain that has moved still redirects its packets
 	BlockedByOpen     = "open"
 	BlockedByRoutes   = "routes"
 	BlockedByStranger = "stranger"
 )
 
 // PassesByItself reports whether a blocker of a power-off needs only some time.
-func (b *Blocker) PassesByItself() bool { return b.Kind == BlockedByRoutes || b.Kind == BlockedByHook }
+func (b *Blocker) PassesByItself() bool {
+	return b.Kind == BlockedByRoutes || b.Kind == BlockedByHook || b.Kind == BlockedByLeaving
+}
 
 // Cancelled is the Intervention that ends a job. None comes after it.
 const Cancelled = "cancelled"
+
+// Link names the link that was measured.
+func (m *MeasuredRate) Link() string {
+	link := m.Owner + "'s link"
+	if m.Uplink {
+		link = m.Owner + "'s uplink"
+	}
+	if m.Inward {
+		return link + " inwards"
+	}
+	return link
+}
 
 // DefaultDeadline is the deadline of an Order that states none.
 const DefaultDeadline = 20 * time.Minute

@@ -2161,13 +2161,15 @@ func (x *DescribeDomainsResponse) GetDomains() []*Domain {
 }
 
 type Domain struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Uuid          string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
-	Memory        int64                  `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
-	Cpus          int32                  `protobuf:"varint,4,opt,name=cpus,proto3" json:"cpus,omitempty"`
-	Paused        bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
-	Interfaces    []*DomainInterface     `protobuf:"bytes,7,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uuid       string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Memory     int64                  `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
+	Cpus       int32                  `protobuf:"varint,4,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	Paused     bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
+	Interfaces []*DomainInterface     `protobuf:"bytes,7,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	// What the domain's metadata calls its tenant, if the host adopts all domains.
+	Tenant        string `protobuf:"bytes,65,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2242,6 +2244,13 @@ func (x *Domain) GetInterfaces() []*DomainInterface {
 		return x.Interfaces
 	}
 	return nil
+}
+
+func (x *Domain) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type DomainInterface struct {
@@ -2798,7 +2807,11 @@ type StatusResponse struct {
 	// The domains whose definitions have changed since NoteDefinitionSaved.
 	UnsavedDefinitions []string `protobuf:"bytes,140,rep,name=unsaved_definitions,json=unsavedDefinitions,proto3" json:"unsaved_definitions,omitempty"`
 	// The adopted domains that libvirt may not start until ConfirmDomain.
-	HeldDomains   []*UnmanagedDomain `protobuf:"bytes,141,rep,name=held_domains,json=heldDomains,proto3" json:"held_domains,omitempty"`
+	HeldDomains []*UnmanagedDomain `protobuf:"bytes,141,rep,name=held_domains,json=heldDomains,proto3" json:"held_domains,omitempty"`
+	// Set if the host asks that its domains be adopted and released with no order.
+	AdoptAll *AdoptAll `protobuf:"bytes,165,opt,name=adopt_all,json=adoptAll,proto3" json:"adopt_all,omitempty"`
+	// Other hosts' domains that an operator is starting here with libvirt. Each waits for ConfirmDomain.
+	StartsByHand  []*StartByHand `protobuf:"bytes,142,rep,name=starts_by_hand,json=startsByHand,proto3" json:"starts_by_hand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3050,6 +3063,225 @@ func (x *StatusResponse) GetHeldDomains() []*UnmanagedDomain {
 	return nil
 }
 
+func (x *StatusResponse) GetAdoptAll() *AdoptAll {
+	if x != nil {
+		return x.AdoptAll
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetStartsByHand() []*StartByHand {
+	if x != nil {
+		return x.StartsByHand
+	}
+	return nil
+}
+
+// A StartByHand is listed until libvirt has answered it, or the door has refused it.
+type StartByHand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uuid  string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// Differs for each start.
+	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// ConfirmDomain has let it go on.
+	Allowed bool `protobuf:"varint,4,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// A definition with only the disks that the start would open. Left out: the start is not to be answered yet.
+	Disks         string `protobuf:"bytes,5,opt,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartByHand) Reset() {
+	*x = StartByHand{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartByHand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartByHand) ProtoMessage() {}
+
+func (x *StartByHand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartByHand.ProtoReflect.Descriptor instead.
+func (*StartByHand) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *StartByHand) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StartByHand) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *StartByHand) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *StartByHand) GetAllowed() bool {
+	if x != nil {
+		return x.Allowed
+	}
+	return false
+}
+
+func (x *StartByHand) GetDisks() string {
+	if x != nil {
+		return x.Disks
+	}
+	return ""
+}
+
+// AdoptAll is what package follower needs besides the unmanaged domains.
+type AdoptAll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The policy for the domains that it adopts. Zero: the default.
+	MaxSilenceNs int64 `protobuf:"varint,1,opt,name=max_silence_ns,json=maxSilenceNs,proto3" json:"max_silence_ns,omitempty"`
+	// The UUIDs of the unmanaged domains that have run since an operator released them.
+	Released      []string         `protobuf:"bytes,2,rep,name=released,proto3" json:"released,omitempty"`
+	Deleted       []*DeletedDomain `protobuf:"bytes,3,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptAll) Reset() {
+	*x = AdoptAll{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptAll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptAll) ProtoMessage() {}
+
+func (x *AdoptAll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptAll.ProtoReflect.Descriptor instead.
+func (*AdoptAll) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *AdoptAll) GetMaxSilenceNs() int64 {
+	if x != nil {
+		return x.MaxSilenceNs
+	}
+	return 0
+}
+
+func (x *AdoptAll) GetReleased() []string {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+func (x *AdoptAll) GetDeleted() []*DeletedDomain {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+// A DeletedDomain is an adopted one that libvirt says it does not have.
+type DeletedDomain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uuid  string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// The domain has run on the host since that booted, and Ferry has neither ended nor undefined it there since.
+	RanHere       bool `protobuf:"varint,3,opt,name=ran_here,json=ranHere,proto3" json:"ran_here,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedDomain) Reset() {
+	*x = DeletedDomain{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedDomain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedDomain) ProtoMessage() {}
+
+func (x *DeletedDomain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedDomain.ProtoReflect.Descriptor instead.
+func (*DeletedDomain) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *DeletedDomain) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeletedDomain) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *DeletedDomain) GetRanHere() bool {
+	if x != nil {
+		return x.RanHere
+	}
+	return false
+}
+
 // Software is what a host runs. What the agent cannot find out is empty.
 type Software struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3069,7 +3301,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3313,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3326,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Software) GetKernel() string {
@@ -3156,7 +3388,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3400,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3413,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -3237,7 +3469,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3481,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3494,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Copy) GetVm() string {
@@ -3402,7 +3634,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3646,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3659,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Edition) GetFounded() int64 {
@@ -3456,7 +3688,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3700,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3713,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HostList) GetEdition() *Edition {
@@ -3514,7 +3746,7 @@ type KeepHostListRequest struct {
 
 func (x *KeepHostListRequest) Reset() {
 	*x = KeepHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3758,7 @@ func (x *KeepHostListRequest) String() string {
 func (*KeepHostListRequest) ProtoMessage() {}
 
 func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3771,7 @@ func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListRequest.ProtoReflect.Descriptor instead.
 func (*KeepHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KeepHostListRequest) GetList() *HostList {
@@ -3557,7 +3789,7 @@ type KeepHostListResponse struct {
 
 func (x *KeepHostListResponse) Reset() {
 	*x = KeepHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3801,7 @@ func (x *KeepHostListResponse) String() string {
 func (*KeepHostListResponse) ProtoMessage() {}
 
 func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3814,7 @@ func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListResponse.ProtoReflect.Descriptor instead.
 func (*KeepHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 type ShowHostListRequest struct {
@@ -3593,7 +3825,7 @@ type ShowHostListRequest struct {
 
 func (x *ShowHostListRequest) Reset() {
 	*x = ShowHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3837,7 @@ func (x *ShowHostListRequest) String() string {
 func (*ShowHostListRequest) ProtoMessage() {}
 
 func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3850,7 @@ func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListRequest.ProtoReflect.Descriptor instead.
 func (*ShowHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 type ShowHostListResponse struct {
@@ -3630,7 +3862,7 @@ type ShowHostListResponse struct {
 
 func (x *ShowHostListResponse) Reset() {
 	*x = ShowHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3874,7 @@ func (x *ShowHostListResponse) String() string {
 func (*ShowHostListResponse) ProtoMessage() {}
 
 func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3887,7 @@ func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListResponse.ProtoReflect.Descriptor instead.
 func (*ShowHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ShowHostListResponse) GetList() *HostList {
@@ -3675,7 +3907,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3919,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3932,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -3720,7 +3952,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3964,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3977,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -3773,7 +4005,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +4017,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +4030,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Route) GetAddr() string {
@@ -3835,7 +4067,7 @@ type LearnRequest struct {
 
 func (x *LearnRequest) Reset() {
 	*x = LearnRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4079,7 @@ func (x *LearnRequest) String() string {
 func (*LearnRequest) ProtoMessage() {}
 
 func (x *LearnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4092,7 @@ func (x *LearnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
 func (*LearnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LearnRequest) GetRoutes() []*KnownRoute {
@@ -3903,7 +4135,7 @@ type KnownRight struct {
 
 func (x *KnownRight) Reset() {
 	*x = KnownRight{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4147,7 @@ func (x *KnownRight) String() string {
 func (*KnownRight) ProtoMessage() {}
 
 func (x *KnownRight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4160,7 @@ func (x *KnownRight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRight.ProtoReflect.Descriptor instead.
 func (*KnownRight) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KnownRight) GetVni() uint32 {
@@ -3960,7 +4192,7 @@ type LearnResponse struct {
 
 func (x *LearnResponse) Reset() {
 	*x = LearnResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4204,7 @@ func (x *LearnResponse) String() string {
 func (*LearnResponse) ProtoMessage() {}
 
 func (x *LearnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4217,7 @@ func (x *LearnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
 func (*LearnResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 // A KnownRoute is a location.Route that is no tombstone.
@@ -4003,7 +4235,7 @@ type KnownRoute struct {
 
 func (x *KnownRoute) Reset() {
 	*x = KnownRoute{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4247,7 @@ func (x *KnownRoute) String() string {
 func (*KnownRoute) ProtoMessage() {}
 
 func (x *KnownRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4260,7 @@ func (x *KnownRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
 func (*KnownRoute) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *KnownRoute) GetVni() uint32 {
@@ -4084,7 +4316,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4328,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4341,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PushRequest) GetAddr() string {
@@ -4134,7 +4366,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4378,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,21 +4391,23 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addrs []string               `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
 	// How many connections each address is offered. Left out: the most.
-	Tries         uint32 `protobuf:"varint,2,opt,name=tries,proto3" json:"tries,omitempty"`
+	Tries uint32 `protobuf:"varint,2,opt,name=tries,proto3" json:"tries,omitempty"`
+	// Try each address in turn with pings and ARP, in place of TCP. A switch may answer ARP in a dead host's place.
+	BeneathTcp    bool `protobuf:"varint,3,opt,name=beneath_tcp,json=beneathTcp,proto3" json:"beneath_tcp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4419,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4432,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ProbeRequest) GetAddrs() []string {
@@ -4215,6 +4449,13 @@ func (x *ProbeRequest) GetTries() uint32 {
 	return 0
 }
 
+func (x *ProbeRequest) GetBeneathTcp() bool {
+	if x != nil {
+		return x.BeneathTcp
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each address.
@@ -4227,7 +4468,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4480,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4493,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ProbeResponse) GetAnswered() []bool {
@@ -4279,7 +4520,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4532,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4545,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -4324,7 +4565,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4577,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4590,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -4368,7 +4609,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4621,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4634,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -4413,7 +4654,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4666,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4679,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -4472,14 +4713,18 @@ type Profile struct {
 	// The VM is a domain whose pages Ferry can carry itself. Otherwise QEMU copies a domain.
 	Relayed bool `protobuf:"varint,20,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// What a domain's disks add to a pause, beyond the first.
-	DisksNs       int64 `protobuf:"varint,31,opt,name=disks_ns,json=disksNs,proto3" json:"disks_ns,omitempty"`
+	DisksNs int64 `protobuf:"varint,31,opt,name=disks_ns,json=disksNs,proto3" json:"disks_ns,omitempty"`
+	// How many threads would scan the VM's memory in its pause, if more than its channels.
+	Scanners int32 `protobuf:"varint,32,opt,name=scanners,proto3" json:"scanners,omitempty"`
+	// The part of non_zero that probably holds blocks of the VM's disks.
+	OnDisk        int64 `protobuf:"varint,180,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4736,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4749,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -4619,6 +4864,20 @@ func (x *Profile) GetDisksNs() int64 {
 	return 0
 }
 
+func (x *Profile) GetScanners() int32 {
+	if x != nil {
+		return x.Scanners
+	}
+	return 0
+}
+
+func (x *Profile) GetOnDisk() int64 {
+	if x != nil {
+		return x.OnDisk
+	}
+	return 0
+}
+
 // Bursts is a precopy.Bursts. Rates are in bytes a second.
 type Bursts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4634,7 +4893,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4905,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4918,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -4715,7 +4974,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4986,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4999,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -4773,14 +5032,16 @@ type ShowDefinitionRequest struct {
 	// Show only what the host knows without asking any storage. Older agents ignore this.
 	Outline bool `protobuf:"varint,21,opt,name=outline,proto3" json:"outline,omitempty"`
 	// With to_restart: the domain is to boot on this host, which must have all that it needs for that.
-	Stays         bool `protobuf:"varint,37,opt,name=stays,proto3" json:"stays,omitempty"`
+	Stays bool `protobuf:"varint,37,opt,name=stays,proto3" json:"stays,omitempty"`
+	// StartByHand.disks, for the host to judge by the rule for boots. Older agents ignore this.
+	OfferedDisks  string `protobuf:"bytes,41,opt,name=offered_disks,json=offeredDisks,proto3" json:"offered_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShowDefinitionRequest) Reset() {
 	*x = ShowDefinitionRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4792,7 +5053,7 @@ func (x *ShowDefinitionRequest) String() string {
 func (*ShowDefinitionRequest) ProtoMessage() {}
 
 func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4805,7 +5066,7 @@ func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionRequest.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ShowDefinitionRequest) GetVm() string {
@@ -4864,6 +5125,13 @@ func (x *ShowDefinitionRequest) GetStays() bool {
 	return false
 }
 
+func (x *ShowDefinitionRequest) GetOfferedDisks() string {
+	if x != nil {
+		return x.OfferedDisks
+	}
+	return ""
+}
+
 type ShowDefinitionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Left out: the host has none.
@@ -4876,14 +5144,16 @@ type ShowDefinitionResponse struct {
 	// With outline: a share with one of the domain's images does not answer.
 	StorageHasStalled bool `protobuf:"varint,21,opt,name=storage_has_stalled,json=storageHasStalled,proto3" json:"storage_has_stalled,omitempty"`
 	// The domain was persistent when the host last saw it, and libvirt now says that it has none such.
-	Undefined     bool `protobuf:"varint,40,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	Undefined bool `protobuf:"varint,40,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	// Why the rule for boots refuses offered_disks.
+	StaleImage    string `protobuf:"bytes,41,opt,name=stale_image,json=staleImage,proto3" json:"stale_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShowDefinitionResponse) Reset() {
 	*x = ShowDefinitionResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +5165,7 @@ func (x *ShowDefinitionResponse) String() string {
 func (*ShowDefinitionResponse) ProtoMessage() {}
 
 func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +5178,7 @@ func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionResponse.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ShowDefinitionResponse) GetDefinition() *Definition {
@@ -4953,6 +5223,13 @@ func (x *ShowDefinitionResponse) GetUndefined() bool {
 	return false
 }
 
+func (x *ShowDefinitionResponse) GetStaleImage() string {
+	if x != nil {
+		return x.StaleImage
+	}
+	return ""
+}
+
 // A Definition is a domain as it would next boot. The ledger keeps one for each.
 type Definition struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4980,7 +5257,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5269,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5282,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Definition) GetDomain() *Domain {
@@ -5096,7 +5373,7 @@ type NoteDefinitionSavedRequest struct {
 
 func (x *NoteDefinitionSavedRequest) Reset() {
 	*x = NoteDefinitionSavedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5385,7 @@ func (x *NoteDefinitionSavedRequest) String() string {
 func (*NoteDefinitionSavedRequest) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5398,7 @@ func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedRequest.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NoteDefinitionSavedRequest) GetVm() string {
@@ -5153,7 +5430,7 @@ type NoteDefinitionSavedResponse struct {
 
 func (x *NoteDefinitionSavedResponse) Reset() {
 	*x = NoteDefinitionSavedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5165,7 +5442,7 @@ func (x *NoteDefinitionSavedResponse) String() string {
 func (*NoteDefinitionSavedResponse) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5178,20 +5455,28 @@ func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedResponse.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
 }
 
 type ConfirmDomainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	Term          *Term                  `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Term  *Term                  `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The token of a StartByHand, if the request answers one.
+	Start string `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	// Why that start may not go on yet.
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Why it may not go on at all: ShowDefinitionResponse.stale_image.
+	StaleImage string `protobuf:"bytes,5,opt,name=stale_image,json=staleImage,proto3" json:"stale_image,omitempty"`
+	// The domain's own host is down, so this host is to judge the start by the ledger's Definition.packed.
+	Saved         []byte `protobuf:"bytes,6,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmDomainRequest) Reset() {
 	*x = ConfirmDomainRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5488,7 @@ func (x *ConfirmDomainRequest) String() string {
 func (*ConfirmDomainRequest) ProtoMessage() {}
 
 func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5501,7 @@ func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ConfirmDomainRequest) GetVm() string {
@@ -5233,6 +5518,34 @@ func (x *ConfirmDomainRequest) GetTerm() *Term {
 	return nil
 }
 
+func (x *ConfirmDomainRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *ConfirmDomainRequest) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *ConfirmDomainRequest) GetStaleImage() string {
+	if x != nil {
+		return x.StaleImage
+	}
+	return ""
+}
+
+func (x *ConfirmDomainRequest) GetSaved() []byte {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 type ConfirmDomainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5241,7 +5554,7 @@ type ConfirmDomainResponse struct {
 
 func (x *ConfirmDomainResponse) Reset() {
 	*x = ConfirmDomainResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5566,7 @@ func (x *ConfirmDomainResponse) String() string {
 func (*ConfirmDomainResponse) ProtoMessage() {}
 
 func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5579,7 @@ func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 type NeedsRequest struct {
@@ -5280,7 +5593,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5292,7 +5605,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5305,7 +5618,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -5327,15 +5640,17 @@ type NeedsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disks map[string]*LocalDisks `protobuf:"bytes,60,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// JSON: a libvirt.Needs for a domain, and a localdisk.Set for any other VM.
-	Needs         map[string][]byte `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Obstacles     map[string]string `protobuf:"bytes,2,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Needs     map[string][]byte `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Obstacles map[string]string `protobuf:"bytes,2,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The needs of the domains that have an obstacle, so that a dry run can name a destination's too.
+	LaterNeeds    map[string][]byte `protobuf:"bytes,65,rep,name=later_needs,json=laterNeeds,proto3" json:"later_needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5347,7 +5662,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5360,7 +5675,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *NeedsResponse) GetDisks() map[string]*LocalDisks {
@@ -5380,6 +5695,13 @@ func (x *NeedsResponse) GetNeeds() map[string][]byte {
 func (x *NeedsResponse) GetObstacles() map[string]string {
 	if x != nil {
 		return x.Obstacles
+	}
+	return nil
+}
+
+func (x *NeedsResponse) GetLaterNeeds() map[string][]byte {
+	if x != nil {
+		return x.LaterNeeds
 	}
 	return nil
 }
@@ -5405,7 +5727,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5417,7 +5739,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5430,7 +5752,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -5495,13 +5817,15 @@ type AdmitResponse struct {
 	BootsDomains bool `protobuf:"varint,20,opt,name=boots_domains,json=bootsDomains,proto3" json:"boots_domains,omitempty"`
 	// The host checks a definition that may be outdated against its domain's image log.
 	ReadsImageLogs bool `protobuf:"varint,40,opt,name=reads_image_logs,json=readsImageLogs,proto3" json:"reads_image_logs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each domain: what `ferry allow` would have to add.
+	Wanted        map[string]*Entries `protobuf:"bytes,65,rep,name=wanted,proto3" json:"wanted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5837,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5850,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *AdmitResponse) GetDrives() map[string]*Drive {
@@ -5564,6 +5888,58 @@ func (x *AdmitResponse) GetReadsImageLogs() bool {
 	return false
 }
 
+func (x *AdmitResponse) GetWanted() map[string]*Entries {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+// Entries are as package mayuse reads them.
+type Entries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []string               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entries) Reset() {
+	*x = Entries{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entries) ProtoMessage() {}
+
+func (x *Entries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entries.ProtoReflect.Descriptor instead.
+func (*Entries) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *Entries) GetEntries() []string {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type TryPathsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty: try nothing, and only answer.
@@ -5575,7 +5951,7 @@ type TryPathsRequest struct {
 
 func (x *TryPathsRequest) Reset() {
 	*x = TryPathsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +5963,7 @@ func (x *TryPathsRequest) String() string {
 func (*TryPathsRequest) ProtoMessage() {}
 
 func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +5976,7 @@ func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsRequest.ProtoReflect.Descriptor instead.
 func (*TryPathsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *TryPathsRequest) GetTo() string {
@@ -5629,7 +6005,7 @@ type TryPathsResponse struct {
 
 func (x *TryPathsResponse) Reset() {
 	*x = TryPathsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5641,7 +6017,7 @@ func (x *TryPathsResponse) String() string {
 func (*TryPathsResponse) ProtoMessage() {}
 
 func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,7 +6030,7 @@ func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsResponse.ProtoReflect.Descriptor instead.
 func (*TryPathsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *TryPathsResponse) GetHasTunnel() bool {
@@ -5683,7 +6059,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5695,7 +6071,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5708,7 +6084,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -5742,7 +6118,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +6130,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +6143,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -5789,7 +6165,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5801,7 +6177,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5814,7 +6190,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -5847,7 +6223,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5859,7 +6235,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5872,7 +6248,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -5921,7 +6297,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6309,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6322,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -5976,7 +6352,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6364,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6377,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -6051,7 +6427,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6439,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6076,7 +6452,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -6132,7 +6508,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6144,7 +6520,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6157,7 +6533,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -6243,14 +6619,17 @@ type Grant struct {
 	// In MODE_PREPARE: the window is near, so the move may refresh its copy at the whole rate.
 	Sweep bool `protobuf:"varint,12,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// The VM may join another VM of its spread group.
-	SharesHost    bool `protobuf:"varint,176,opt,name=shares_host,json=sharesHost,proto3" json:"shares_host,omitempty"`
+	SharesHost bool `protobuf:"varint,176,opt,name=shares_host,json=sharesHost,proto3" json:"shares_host,omitempty"`
+	// A cap in bytes a second on what the destination reads from shared storage to fill its copy.
+	// At zero it reads only local disks.
+	StorageRate   float64 `protobuf:"fixed64,180,opt,name=storage_rate,json=storageRate,proto3" json:"storage_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6262,7 +6641,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6275,7 +6654,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -6341,6 +6720,13 @@ func (x *Grant) GetSharesHost() bool {
 	return false
 }
 
+func (x *Grant) GetStorageRate() float64 {
+	if x != nil {
+		return x.StorageRate
+	}
+	return 0
+}
+
 type Window struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OpensNs       int64                  `protobuf:"varint,1,opt,name=opens_ns,json=opensNs,proto3" json:"opens_ns,omitempty"`
@@ -6351,7 +6737,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6749,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6762,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -6404,7 +6790,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6416,7 +6802,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6429,7 +6815,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -6465,14 +6851,20 @@ type Progress struct {
 	// At the end: a trace.Report, as JSON.
 	Report []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// The part of sent that was sent while copying ahead.
-	SentAhead     int64 `protobuf:"varint,9,opt,name=sent_ahead,json=sentAhead,proto3" json:"sent_ahead,omitempty"`
+	SentAhead int64 `protobuf:"varint,9,opt,name=sent_ahead,json=sentAhead,proto3" json:"sent_ahead,omitempty"`
+	// The part of sent that the destination has read from the VM's disks, and that never crossed the path.
+	Filled int64 `protobuf:"varint,180,opt,name=filled,proto3" json:"filled,omitempty"`
+	// The part of left that the destination could still read from them. At zero the move needs no storage.
+	LeftOnDisk int64 `protobuf:"varint,181,opt,name=left_on_disk,json=leftOnDisk,proto3" json:"left_on_disk,omitempty"`
+	// How long the destination's reads of shared storage have lately taken. Zero if there were none.
+	ReadLatencyNs int64 `protobuf:"varint,182,opt,name=read_latency_ns,json=readLatencyNs,proto3" json:"read_latency_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +6876,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6889,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -6570,6 +6962,27 @@ func (x *Progress) GetSentAhead() int64 {
 	return 0
 }
 
+func (x *Progress) GetFilled() int64 {
+	if x != nil {
+		return x.Filled
+	}
+	return 0
+}
+
+func (x *Progress) GetLeftOnDisk() int64 {
+	if x != nil {
+		return x.LeftOnDisk
+	}
+	return 0
+}
+
+func (x *Progress) GetReadLatencyNs() int64 {
+	if x != nil {
+		return x.ReadLatencyNs
+	}
+	return 0
+}
+
 // Grant replaces what a move is allowed.
 type GrantRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6582,7 +6995,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6594,7 +7007,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6607,7 +7020,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -6645,7 +7058,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6657,7 +7070,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6670,7 +7083,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -6712,7 +7125,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6724,7 +7137,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6737,7 +7150,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -6763,7 +7176,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +7188,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6788,7 +7201,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -6807,7 +7220,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6819,7 +7232,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6832,7 +7245,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -6851,7 +7264,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +7276,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6876,7 +7289,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -6897,7 +7310,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6909,7 +7322,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6922,7 +7335,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -6947,7 +7360,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6959,7 +7372,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6972,7 +7385,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{107}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -7116,7 +7529,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04next\"\x18\n" +
 	"\x16DescribeDomainsRequest\"V\n" +
 	"\x17DescribeDomainsResponse\x12;\n" +
-	"\adomains\x18\x01 \x03(\v2\x16.ferry.agent.v1.DomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\adomains\"\x85\x02\n" +
+	"\adomains\x18\x01 \x03(\v2\x16.ferry.agent.v1.DomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\adomains\"\xc7\x02\n" +
 	"\x06Domain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12*\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x16\xbaH\x13r\x112\x0f^[0-9a-f-]{36}$R\x04uuid\x12'\n" +
@@ -7127,7 +7540,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12J\n" +
 	"\n" +
 	"interfaces\x18\a \x03(\v2\x1f.ferry.agent.v1.DomainInterfaceB\t\xbaH\x06\x92\x01\x03\x10\x80\x02R\n" +
-	"interfacesJ\x04\b\x05\x10\x06\"\x96\x01\n" +
+	"interfaces\x12@\n" +
+	"\x06tenant\x18A \x01(\tB(\xbaH%r#(?2\x1f^([a-zA-Z0-9][a-zA-Z0-9._-]*)?$R\x06tenantJ\x04\b\x05\x10\x06\"\x96\x01\n" +
 	"\x0fDomainInterface\x12\x19\n" +
 	"\x03mac\x18\x01 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\x12 \n" +
 	"\x06bridge\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x06bridge\x12 \n" +
@@ -7164,7 +7578,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf1\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf8\x0f\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -7202,13 +7616,30 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bsoftware\x18n \x01(\v2\x18.ferry.agent.v1.SoftwareR\bsoftware\x12'\n" +
 	"\x0fwithout_libvirt\x18o \x01(\bR\x0ewithoutLibvirt\x12A\n" +
 	"\x13unsaved_definitions\x18\x8c\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(?R\x12unsavedDefinitions\x12N\n" +
-	"\fheld_domains\x18\x8d\x01 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\vheldDomains\x1a:\n" +
+	"\fheld_domains\x18\x8d\x01 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\vheldDomains\x126\n" +
+	"\tadopt_all\x18\xa5\x01 \x01(\v2\x18.ferry.agent.v1.AdoptAllR\badoptAll\x12M\n" +
+	"\x0estarts_by_hand\x18\x8e\x01 \x03(\v2\x1b.ferry.agent.v1.StartByHandB\t\xbaH\x06\x92\x01\x03\x10\x80 R\fstartsByHand\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01J\x04\b2\x103\"\x97\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01J\x04\b2\x103\"\xc3\x01\n" +
+	"\vStartByHand\x12\x1c\n" +
+	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
+	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12-\n" +
+	"\x05token\x18\x03 \x01(\tB\x17\xbaH\x14r\x122\x10^[A-Z0-9]{0,64}$R\x05token\x12\x18\n" +
+	"\aallowed\x18\x04 \x01(\bR\aallowed\x12\x1f\n" +
+	"\x05disks\x18\x05 \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\x05disks\"\xb2\x01\n" +
+	"\bAdoptAll\x125\n" +
+	"\x0emax_silence_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\fmaxSilenceNs\x12+\n" +
+	"\breleased\x18\x02 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02($R\breleased\x12B\n" +
+	"\adeleted\x18\x03 \x03(\v2\x1d.ferry.agent.v1.DeletedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\adeleted\"t\n" +
+	"\rDeletedDomain\x12\x1c\n" +
+	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12*\n" +
+	"\x04uuid\x18\x02 \x01(\tB\x16\xbaH\x13r\x112\x0f^[0-9a-f-]{36}$R\x04uuid\x12\x19\n" +
+	"\bran_here\x18\x03 \x01(\bR\aranHere\"\x97\x02\n" +
 	"\bSoftware\x12-\n" +
 	"\x06kernel\x18\x01 \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x06kernel\x12)\n" +
 	"\x04qemu\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[ -~]{0,128}$R\x04qemu\x12'\n" +
@@ -7294,10 +7725,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\vPushRequest\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\"\x0e\n" +
-	"\fPushResponse\":\n" +
+	"\fPushResponse\"[\n" +
 	"\fProbeRequest\x12\x14\n" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
-	"\x05tries\x18\x02 \x01(\rR\x05tries\"_\n" +
+	"\x05tries\x18\x02 \x01(\rR\x05tries\x12\x1f\n" +
+	"\vbeneath_tcp\x18\x03 \x01(\bR\n" +
+	"beneathTcp\"_\n" +
 	"\rProbeResponse\x12%\n" +
 	"\banswered\x18\x01 \x03(\bB\t\xbaH\x06\x92\x01\x03\x10\x80 R\banswered\x12'\n" +
 	"\n" +
@@ -7314,7 +7747,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xa8\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xfc\x06\n" +
 	"\aProfile\x12(\n" +
 	"\x06memory\x18\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x10(\x80 R\x06memory\x12*\n" +
 	"\bnon_zero\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
@@ -7341,7 +7774,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rlongestWaitNs\x12\x18\n" +
 	"\arelayed\x18\x14 \x01(\bR\arelayed\x12*\n" +
 	"\bdisks_ns\x18\x1f \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\adisksNs\"\x94\x02\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\adisksNs\x12'\n" +
+	"\bscanners\x18  \x01(\x05B\v\xbaH\b\x1a\x06\x18\x80\x80\x04(\x00R\bscanners\x12)\n" +
+	"\aon_disk\x18\xb4\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x06onDisk\"\x94\x02\n" +
 	"\x06Bursts\x12&\n" +
 	"\x06for_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\x05forNs\x12*\n" +
@@ -7358,7 +7794,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xe9\x01\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\x99\x02\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
@@ -7368,7 +7804,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"to_restart\x18\x14 \x01(\bR\ttoRestart\x12\x18\n" +
 	"\aoutline\x18\x15 \x01(\bR\aoutline\x12\x14\n" +
-	"\x05stays\x18% \x01(\bR\x05stays\"\xa9\x02\n" +
+	"\x05stays\x18% \x01(\bR\x05stays\x12.\n" +
+	"\roffered_disks\x18) \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\fofferedDisks\"\xd5\x02\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
@@ -7377,7 +7814,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\trefreshed\x18\x03 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\trefreshed\x129\n" +
 	"\x13obstacle_to_restart\x18\x14 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\x11obstacleToRestart\x12.\n" +
 	"\x13storage_has_stalled\x18\x15 \x01(\bR\x11storageHasStalled\x12\x1c\n" +
-	"\tundefined\x18( \x01(\bR\tundefined\"\x9a\x03\n" +
+	"\tundefined\x18( \x01(\bR\tundefined\x12*\n" +
+	"\vstale_image\x18) \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\n" +
+	"staleImage\"\x9a\x03\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +
@@ -7397,18 +7836,25 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\tR\vincarnation\"\x1d\n" +
-	"\x1bNoteDefinitionSavedResponse\"P\n" +
+	"\x1bNoteDefinitionSavedResponse\"\xc2\x01\n" +
 	"\x14ConfirmDomainRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
-	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x17\n" +
+	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\tR\x05start\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vstale_image\x18\x05 \x01(\tR\n" +
+	"staleImage\x12\x1f\n" +
+	"\x05saved\x18\x06 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\x05saved\"\x17\n" +
 	"\x15ConfirmDomainResponse\":\n" +
 	"\fNeedsRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\x12\x18\n" +
-	"\astopped\x18< \x03(\tR\astopped\"\xeb\x03\n" +
+	"\astopped\x18< \x03(\tR\astopped\"\x93\x05\n" +
 	"\rNeedsResponse\x12O\n" +
 	"\x05disks\x18< \x03(\v2(.ferry.agent.v1.NeedsResponse.DisksEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\x05disks\x12W\n" +
 	"\x05needs\x18\x01 \x03(\v2(.ferry.agent.v1.NeedsResponse.NeedsEntryB\x17\xbaH\x14\x9a\x01\x11\x10\x80 \"\x04r\x02(@*\x06z\x04\x18\x80\x80\x04R\x05needs\x12b\n" +
-	"\tobstacles\x18\x02 \x03(\v2,.ferry.agent.v1.NeedsResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x1aT\n" +
+	"\tobstacles\x18\x02 \x03(\v2,.ferry.agent.v1.NeedsResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x12g\n" +
+	"\vlater_needs\x18A \x03(\v2-.ferry.agent.v1.NeedsResponse.LaterNeedsEntryB\x17\xbaH\x14\x9a\x01\x11\x10\x80 \"\x04r\x02(@*\x06z\x04\x18\x80\x80\x04R\n" +
+	"laterNeeds\x1aT\n" +
 	"\n" +
 	"DisksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
@@ -7419,7 +7865,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdc\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
+	"\x0fLaterNeedsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdc\x02\n" +
 	"\fAdmitRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\x12=\n" +
 	"\x05needs\x18\x02 \x03(\v2'.ferry.agent.v1.AdmitRequest.NeedsEntryR\x05needs\x12\x17\n" +
@@ -7431,20 +7880,26 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbe\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe6\x04\n" +
 	"\rAdmitResponse\x12R\n" +
 	"\x06drives\x18< \x03(\v2).ferry.agent.v1.AdmitResponse.DrivesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\x06drives\x12b\n" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x12\x16\n" +
 	"\x06relays\x18\n" +
 	" \x01(\bR\x06relays\x12#\n" +
 	"\rboots_domains\x18\x14 \x01(\bR\fbootsDomains\x12(\n" +
-	"\x10reads_image_logs\x18( \x01(\bR\x0ereadsImageLogs\x1aP\n" +
+	"\x10reads_image_logs\x18( \x01(\bR\x0ereadsImageLogs\x12R\n" +
+	"\x06wanted\x18A \x03(\v2).ferry.agent.v1.AdmitResponse.WantedEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\x06wanted\x1aP\n" +
 	"\vDrivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.ferry.agent.v1.DriveR\x05value:\x028\x01\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aR\n" +
+	"\vWantedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.EntriesR\x05value:\x028\x01\"4\n" +
+	"\aEntries\x12)\n" +
+	"\aentries\x18\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10@\"\x05r\x03(\xff\x01R\aentries\"5\n" +
 	"\x0fTryPathsRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\"T\n" +
@@ -7492,7 +7947,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tsignature\x18\x06 \x01(\tR\tsignature\x12 \n" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\x12'\n" +
 	"\x0fsettings_serial\x18\b \x01(\x03R\x0esettingsSerial\x12'\n" +
-	"\x0fsettings_digest\x18\t \x01(\tR\x0esettingsDigest\"\xca\x02\n" +
+	"\x0fsettings_digest\x18\t \x01(\tR\x0esettingsDigest\"\xee\x02\n" +
 	"\x05Grant\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +
@@ -7504,13 +7959,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12\x14\n" +
 	"\x05sweep\x18\f \x01(\bR\x05sweep\x12 \n" +
 	"\vshares_host\x18\xb0\x01 \x01(\bR\n" +
-	"sharesHost\"@\n" +
+	"sharesHost\x12\"\n" +
+	"\fstorage_rate\x18\xb4\x01 \x01(\x01R\vstorageRate\"@\n" +
 	"\x06Window\x12\x19\n" +
 	"\bopens_ns\x18\x01 \x01(\x03R\aopensNs\x12\x1b\n" +
 	"\tcloses_ns\x18\x02 \x01(\x03R\bclosesNs\"Q\n" +
 	"\x06Policy\x12$\n" +
 	"\x0emax_silence_ns\x18\x01 \x01(\x03R\fmaxSilenceNs\x12!\n" +
-	"\fmax_slowdown\x18\x02 \x01(\x01R\vmaxSlowdown\"\x9f\x03\n" +
+	"\fmax_slowdown\x18\x02 \x01(\x01R\vmaxSlowdown\"\xb9\x04\n" +
 	"\bProgress\x125\n" +
 	"\x05stage\x18\n" +
 	" \x01(\x0e2\x15.ferry.agent.v1.StageB\b\xbaH\x05\x82\x01\x02\x10\x01R\x05stage\x12\x1a\n" +
@@ -7523,7 +7979,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04rate\x18\x05 \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00@\xe5\x9c0\xa2B)\x00\x00\x00\x00\x00\x00\x00\x00R\x04rate\x12!\n" +
 	"\x06report\x18\x06 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x04R\x06report\x12/\n" +
 	"\n" +
-	"sent_ahead\x18\t \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\tsentAheadJ\x04\b\x01\x10\x02J\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"e\n" +
+	"sent_ahead\x18\t \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\tsentAhead\x12)\n" +
+	"\x06filled\x18\xb4\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x06filled\x123\n" +
+	"\fleft_on_disk\x18\xb5\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\n" +
+	"leftOnDisk\x128\n" +
+	"\x0fread_latency_ns\x18\xb6\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rreadLatencyNsJ\x04\b\x01\x10\x02J\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"e\n" +
 	"\fGrantRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12+\n" +
@@ -7617,7 +8078,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 120)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                           // 0: ferry.agent.v1.Mode
 	(Stage)(0),                          // 1: ferry.agent.v1.Stage
@@ -7665,80 +8126,86 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*StatusRequest)(nil),               // 43: ferry.agent.v1.StatusRequest
 	(*StoppedVMs)(nil),                  // 44: ferry.agent.v1.StoppedVMs
 	(*StatusResponse)(nil),              // 45: ferry.agent.v1.StatusResponse
-	(*Software)(nil),                    // 46: ferry.agent.v1.Software
-	(*Allowance)(nil),                   // 47: ferry.agent.v1.Allowance
-	(*Copy)(nil),                        // 48: ferry.agent.v1.Copy
-	(*Edition)(nil),                     // 49: ferry.agent.v1.Edition
-	(*HostList)(nil),                    // 50: ferry.agent.v1.HostList
-	(*KeepHostListRequest)(nil),         // 51: ferry.agent.v1.KeepHostListRequest
-	(*KeepHostListResponse)(nil),        // 52: ferry.agent.v1.KeepHostListResponse
-	(*ShowHostListRequest)(nil),         // 53: ferry.agent.v1.ShowHostListRequest
-	(*ShowHostListResponse)(nil),        // 54: ferry.agent.v1.ShowHostListResponse
-	(*NextHopsRequest)(nil),             // 55: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),            // 56: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                       // 57: ferry.agent.v1.Route
-	(*LearnRequest)(nil),                // 58: ferry.agent.v1.LearnRequest
-	(*KnownRight)(nil),                  // 59: ferry.agent.v1.KnownRight
-	(*LearnResponse)(nil),               // 60: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),                  // 61: ferry.agent.v1.KnownRoute
-	(*PushRequest)(nil),                 // 62: ferry.agent.v1.PushRequest
-	(*PushResponse)(nil),                // 63: ferry.agent.v1.PushResponse
-	(*ProbeRequest)(nil),                // 64: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),               // 65: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),            // 66: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),           // 67: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),              // 68: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),             // 69: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                     // 70: ferry.agent.v1.Profile
-	(*Bursts)(nil),                      // 71: ferry.agent.v1.Bursts
-	(*Written)(nil),                     // 72: ferry.agent.v1.Written
-	(*ShowDefinitionRequest)(nil),       // 73: ferry.agent.v1.ShowDefinitionRequest
-	(*ShowDefinitionResponse)(nil),      // 74: ferry.agent.v1.ShowDefinitionResponse
-	(*Definition)(nil),                  // 75: ferry.agent.v1.Definition
-	(*NoteDefinitionSavedRequest)(nil),  // 76: ferry.agent.v1.NoteDefinitionSavedRequest
-	(*NoteDefinitionSavedResponse)(nil), // 77: ferry.agent.v1.NoteDefinitionSavedResponse
-	(*ConfirmDomainRequest)(nil),        // 78: ferry.agent.v1.ConfirmDomainRequest
-	(*ConfirmDomainResponse)(nil),       // 79: ferry.agent.v1.ConfirmDomainResponse
-	(*NeedsRequest)(nil),                // 80: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),               // 81: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),                // 82: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),               // 83: ferry.agent.v1.AdmitResponse
-	(*TryPathsRequest)(nil),             // 84: ferry.agent.v1.TryPathsRequest
-	(*TryPathsResponse)(nil),            // 85: ferry.agent.v1.TryPathsResponse
-	(*MeasurePathRequest)(nil),          // 86: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),         // 87: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),                // 88: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),                 // 89: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),               // 90: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),                  // 91: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),                 // 92: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                      // 93: ferry.agent.v1.Permit
-	(*Grant)(nil),                       // 94: ferry.agent.v1.Grant
-	(*Window)(nil),                      // 95: ferry.agent.v1.Window
-	(*Policy)(nil),                      // 96: ferry.agent.v1.Policy
-	(*Progress)(nil),                    // 97: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),                // 98: ferry.agent.v1.GrantRequest
-	(*CancelRequest)(nil),               // 99: ferry.agent.v1.CancelRequest
-	(*RecoverRequest)(nil),              // 100: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),             // 101: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),             // 102: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),            // 103: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),          // 104: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),         // 105: ferry.agent.v1.MarkDamagedResponse
-	nil,                                 // 106: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                                 // 107: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                                 // 108: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                                 // 109: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                                 // 110: ferry.agent.v1.NeedsResponse.DisksEntry
-	nil,                                 // 111: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                                 // 112: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                                 // 113: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                                 // 114: ferry.agent.v1.AdmitResponse.DrivesEntry
-	nil,                                 // 115: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*StartByHand)(nil),                 // 46: ferry.agent.v1.StartByHand
+	(*AdoptAll)(nil),                    // 47: ferry.agent.v1.AdoptAll
+	(*DeletedDomain)(nil),               // 48: ferry.agent.v1.DeletedDomain
+	(*Software)(nil),                    // 49: ferry.agent.v1.Software
+	(*Allowance)(nil),                   // 50: ferry.agent.v1.Allowance
+	(*Copy)(nil),                        // 51: ferry.agent.v1.Copy
+	(*Edition)(nil),                     // 52: ferry.agent.v1.Edition
+	(*HostList)(nil),                    // 53: ferry.agent.v1.HostList
+	(*KeepHostListRequest)(nil),         // 54: ferry.agent.v1.KeepHostListRequest
+	(*KeepHostListResponse)(nil),        // 55: ferry.agent.v1.KeepHostListResponse
+	(*ShowHostListRequest)(nil),         // 56: ferry.agent.v1.ShowHostListRequest
+	(*ShowHostListResponse)(nil),        // 57: ferry.agent.v1.ShowHostListResponse
+	(*NextHopsRequest)(nil),             // 58: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),            // 59: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                       // 60: ferry.agent.v1.Route
+	(*LearnRequest)(nil),                // 61: ferry.agent.v1.LearnRequest
+	(*KnownRight)(nil),                  // 62: ferry.agent.v1.KnownRight
+	(*LearnResponse)(nil),               // 63: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),                  // 64: ferry.agent.v1.KnownRoute
+	(*PushRequest)(nil),                 // 65: ferry.agent.v1.PushRequest
+	(*PushResponse)(nil),                // 66: ferry.agent.v1.PushResponse
+	(*ProbeRequest)(nil),                // 67: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),               // 68: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),            // 69: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),           // 70: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),              // 71: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),             // 72: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                     // 73: ferry.agent.v1.Profile
+	(*Bursts)(nil),                      // 74: ferry.agent.v1.Bursts
+	(*Written)(nil),                     // 75: ferry.agent.v1.Written
+	(*ShowDefinitionRequest)(nil),       // 76: ferry.agent.v1.ShowDefinitionRequest
+	(*ShowDefinitionResponse)(nil),      // 77: ferry.agent.v1.ShowDefinitionResponse
+	(*Definition)(nil),                  // 78: ferry.agent.v1.Definition
+	(*NoteDefinitionSavedRequest)(nil),  // 79: ferry.agent.v1.NoteDefinitionSavedRequest
+	(*NoteDefinitionSavedResponse)(nil), // 80: ferry.agent.v1.NoteDefinitionSavedResponse
+	(*ConfirmDomainRequest)(nil),        // 81: ferry.agent.v1.ConfirmDomainRequest
+	(*ConfirmDomainResponse)(nil),       // 82: ferry.agent.v1.ConfirmDomainResponse
+	(*NeedsRequest)(nil),                // 83: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),               // 84: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),                // 85: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),               // 86: ferry.agent.v1.AdmitResponse
+	(*Entries)(nil),                     // 87: ferry.agent.v1.Entries
+	(*TryPathsRequest)(nil),             // 88: ferry.agent.v1.TryPathsRequest
+	(*TryPathsResponse)(nil),            // 89: ferry.agent.v1.TryPathsResponse
+	(*MeasurePathRequest)(nil),          // 90: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),         // 91: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),                // 92: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),                 // 93: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),               // 94: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),                  // 95: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),                 // 96: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                      // 97: ferry.agent.v1.Permit
+	(*Grant)(nil),                       // 98: ferry.agent.v1.Grant
+	(*Window)(nil),                      // 99: ferry.agent.v1.Window
+	(*Policy)(nil),                      // 100: ferry.agent.v1.Policy
+	(*Progress)(nil),                    // 101: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),                // 102: ferry.agent.v1.GrantRequest
+	(*CancelRequest)(nil),               // 103: ferry.agent.v1.CancelRequest
+	(*RecoverRequest)(nil),              // 104: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),             // 105: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),             // 106: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),            // 107: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),          // 108: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),         // 109: ferry.agent.v1.MarkDamagedResponse
+	nil,                                 // 110: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                                 // 111: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                                 // 112: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                                 // 113: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                                 // 114: ferry.agent.v1.NeedsResponse.DisksEntry
+	nil,                                 // 115: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                                 // 116: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                                 // 117: ferry.agent.v1.NeedsResponse.LaterNeedsEntry
+	nil,                                 // 118: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                                 // 119: ferry.agent.v1.AdmitResponse.DrivesEntry
+	nil,                                 // 120: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	nil,                                 // 121: ferry.agent.v1.AdmitResponse.WantedEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	75,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
+	78,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
 	3,   // 2: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
 	3,   // 3: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
 	15,  // 4: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
@@ -7755,131 +8222,137 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	37,  // 15: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	44,  // 16: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,   // 17: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	106, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	48,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	107, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	108, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	110, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	51,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	111, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	112, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	39,  // 22: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	38,  // 23: ferry.agent.v1.StatusResponse.other_guests:type_name -> ferry.agent.v1.OtherGuest
 	40,  // 24: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
 	31,  // 25: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
-	49,  // 26: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	46,  // 27: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
+	52,  // 26: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	49,  // 27: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
 	39,  // 28: ferry.agent.v1.StatusResponse.held_domains:type_name -> ferry.agent.v1.UnmanagedDomain
-	49,  // 29: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	50,  // 30: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	50,  // 31: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	57,  // 32: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	61,  // 33: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	59,  // 34: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	57,  // 35: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	109, // 36: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	72,  // 37: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	71,  // 38: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	72,  // 39: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	3,   // 40: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
-	75,  // 41: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
-	36,  // 42: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
-	3,   // 43: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
-	110, // 44: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
-	111, // 45: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	112, // 46: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	113, // 47: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	114, // 48: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
-	115, // 49: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	89,  // 50: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	92,  // 51: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	98,  // 52: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	99,  // 53: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	91,  // 54: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	97,  // 55: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	93,  // 56: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	94,  // 57: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,   // 58: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	95,  // 59: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	96,  // 60: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	70,  // 61: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,   // 62: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	94,  // 63: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	47,  // 64: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	70,  // 65: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	29,  // 66: ferry.agent.v1.NeedsResponse.DisksEntry.value:type_name -> ferry.agent.v1.LocalDisks
-	30,  // 67: ferry.agent.v1.AdmitResponse.DrivesEntry.value:type_name -> ferry.agent.v1.Drive
-	2,   // 68: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,   // 69: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,   // 70: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,   // 71: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11,  // 72: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13,  // 73: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	17,  // 74: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
-	19,  // 75: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
-	21,  // 76: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
-	23,  // 77: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
-	25,  // 78: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
-	27,  // 79: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
-	32,  // 80: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	34,  // 81: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	73,  // 82: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
-	76,  // 83: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
-	78,  // 84: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
-	43,  // 85: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	41,  // 86: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
-	51,  // 87: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	53,  // 88: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	55,  // 89: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	58,  // 90: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	64,  // 91: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	62,  // 92: ferry.agent.v1.AgentService.Push:input_type -> ferry.agent.v1.PushRequest
-	66,  // 93: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	68,  // 94: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	80,  // 95: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	82,  // 96: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	86,  // 97: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	84,  // 98: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
-	88,  // 99: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	100, // 100: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	102, // 101: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	104, // 102: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,   // 103: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,   // 104: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,   // 105: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10,  // 106: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12,  // 107: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14,  // 108: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18,  // 109: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20,  // 110: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
-	22,  // 111: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	24,  // 112: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	26,  // 113: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	28,  // 114: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	33,  // 115: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	35,  // 116: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	74,  // 117: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
-	77,  // 118: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
-	79,  // 119: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
-	45,  // 120: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	42,  // 121: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	52,  // 122: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	54,  // 123: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	56,  // 124: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	60,  // 125: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	65,  // 126: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	63,  // 127: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
-	67,  // 128: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	69,  // 129: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	81,  // 130: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	83,  // 131: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	87,  // 132: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	85,  // 133: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
-	90,  // 134: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	101, // 135: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	103, // 136: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	105, // 137: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	103, // [103:138] is the sub-list for method output_type
-	68,  // [68:103] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	47,  // 29: ferry.agent.v1.StatusResponse.adopt_all:type_name -> ferry.agent.v1.AdoptAll
+	46,  // 30: ferry.agent.v1.StatusResponse.starts_by_hand:type_name -> ferry.agent.v1.StartByHand
+	48,  // 31: ferry.agent.v1.AdoptAll.deleted:type_name -> ferry.agent.v1.DeletedDomain
+	52,  // 32: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	53,  // 33: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	53,  // 34: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	60,  // 35: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	64,  // 36: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	62,  // 37: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	60,  // 38: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	113, // 39: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	75,  // 40: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	74,  // 41: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	75,  // 42: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	3,   // 43: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
+	78,  // 44: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
+	36,  // 45: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
+	3,   // 46: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
+	114, // 47: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
+	115, // 48: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	116, // 49: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	117, // 50: ferry.agent.v1.NeedsResponse.later_needs:type_name -> ferry.agent.v1.NeedsResponse.LaterNeedsEntry
+	118, // 51: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	119, // 52: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
+	120, // 53: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	121, // 54: ferry.agent.v1.AdmitResponse.wanted:type_name -> ferry.agent.v1.AdmitResponse.WantedEntry
+	93,  // 55: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	96,  // 56: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	102, // 57: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	103, // 58: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	95,  // 59: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	101, // 60: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	97,  // 61: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	98,  // 62: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,   // 63: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	99,  // 64: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	100, // 65: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	73,  // 66: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,   // 67: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	98,  // 68: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	50,  // 69: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	73,  // 70: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	29,  // 71: ferry.agent.v1.NeedsResponse.DisksEntry.value:type_name -> ferry.agent.v1.LocalDisks
+	30,  // 72: ferry.agent.v1.AdmitResponse.DrivesEntry.value:type_name -> ferry.agent.v1.Drive
+	87,  // 73: ferry.agent.v1.AdmitResponse.WantedEntry.value:type_name -> ferry.agent.v1.Entries
+	2,   // 74: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,   // 75: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,   // 76: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,   // 77: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11,  // 78: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13,  // 79: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	17,  // 80: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
+	19,  // 81: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
+	21,  // 82: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
+	23,  // 83: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
+	25,  // 84: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
+	27,  // 85: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
+	32,  // 86: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	34,  // 87: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	76,  // 88: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
+	79,  // 89: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
+	81,  // 90: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
+	43,  // 91: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	41,  // 92: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
+	54,  // 93: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	56,  // 94: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	58,  // 95: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	61,  // 96: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	67,  // 97: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	65,  // 98: ferry.agent.v1.AgentService.Push:input_type -> ferry.agent.v1.PushRequest
+	69,  // 99: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	71,  // 100: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	83,  // 101: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	85,  // 102: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	90,  // 103: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	88,  // 104: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
+	92,  // 105: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	104, // 106: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	106, // 107: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	108, // 108: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 109: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 110: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 111: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 112: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 113: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 114: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 115: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 116: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 117: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 118: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 119: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 120: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	33,  // 121: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	35,  // 122: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	77,  // 123: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
+	80,  // 124: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
+	82,  // 125: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
+	45,  // 126: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	42,  // 127: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	55,  // 128: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	57,  // 129: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	59,  // 130: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	63,  // 131: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	68,  // 132: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	66,  // 133: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
+	70,  // 134: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	72,  // 135: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	84,  // 136: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	86,  // 137: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	91,  // 138: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	89,  // 139: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
+	94,  // 140: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	105, // 141: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	107, // 142: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	109, // 143: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	109, // [109:144] is the sub-list for method output_type
+	74,  // [74:109] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -7893,7 +8366,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   114,
+			NumMessages:   120,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,7 +9,7 @@ import (
 
 // GrantOf is a grant as it travels, if it is sent now.
 func GrantOf(g control.Grant, now time.Time) *Grant {
-	msg := &Grant{Mode: Mode(g.Mode + 1), Rate: float64(g.Rate), Sweep: g.Sweep, SharesHost: g.SharesHost, DeadlineNs: int64(max(g.Deadline.Sub(now), 0)), PathRate: float64(g.Path)}
+	msg := &Grant{Mode: Mode(g.Mode + 1), Rate: float64(g.Rate), StorageRate: float64(g.Storage), Sweep: g.Sweep, SharesHost: g.SharesHost, DeadlineNs: int64(max(g.Deadline.Sub(now), 0)), PathRate: float64(g.Path)}
 	if g.Turn != nil {
 		msg.Turn = &Window{OpensNs: int64(max(g.Turn.Opens.Sub(now), 0)), ClosesNs: int64(max(g.Turn.Closes.Sub(now), 0))}
 	}
@@ -27,7 +27,7 @@ func GrantOf(g control.Grant, now time.Time) *Grant {
 func (msg *Grant) Control(sentAfter, received time.Time) control.Grant {
 	g := control.Grant{
 		Mode: control.Mode(max(msg.GetMode()-1, 0)), Rate: fleet.Rate(msg.GetRate()), Sweep: msg.GetSweep(), SharesHost: msg.GetSharesHost(),
-		Path: fleet.Rate(msg.GetPathRate()), Profile: msg.GetProfile().Precopy(),
+		Storage: fleet.Rate(msg.GetStorageRate()), Path: fleet.Rate(msg.GetPathRate()), Profile: msg.GetProfile().Precopy(),
 	}
 	g.Deadline = sentAfter.Add(time.Duration(msg.GetDeadlineNs()))
 	if turn := msg.GetTurn(); turn != nil {

@@ -11,7 +11,7 @@ import (
 // ProfileOf is a profile as it travels.
 func ProfileOf(p precopy.Profile) *Profile {
 	msg := &Profile{
-		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Channels: int32(p.Channels),
+		Memory: int64(p.Memory), NonZero: int64(p.NonZero), OnDisk: int64(p.OnDisk), Channels: int32(p.Channels), Scanners: int32(p.Scanners),
 		Relayed: p.Relayed, Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp), DisksNs: int64(p.Disks),
 		CompressionRatio: p.Compression.Ratio, CompressionCores: p.Compression.Cores, VectorCodecs: p.Compression.Vector,
 		DroppedFrames: uint32(min(p.Frames.Dropped, math.MaxInt32)), LongestWaitNs: int64(p.Frames.LongestWait),
@@ -34,7 +34,7 @@ func ProfileOf(p precopy.Profile) *Profile {
 // Precopy undoes ProfileOf.
 func (msg *Profile) Precopy() precopy.Profile {
 	p := precopy.Profile{
-		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Channels: int(msg.GetChannels()),
+		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), OnDisk: fleet.Bytes(msg.GetOnDisk()), Channels: int(msg.GetChannels()), Scanners: int(msg.GetScanners()),
 		Relayed: msg.GetRelayed(), Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
 		Disks:       time.Duration(msg.GetDisksNs()),
 		Compression: precopy.Compression{Ratio: msg.GetCompressionRatio(), Cores: msg.GetCompressionCores(), Vector: msg.GetVectorCodecs()},

@@ -40,17 +40,20 @@ type transfer interface {
 // receivePages begins the destination's half of Ferry's own engine.
 func receivePages(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error) {
 	region := vm.Keeper().Memory()
-	c := &checker{sink: pages.NewMemorySink(region), vm: vm.Keeper(), sendsAgain: offer.SendsAgain}
+	c := &checker{sink: pages.NewMemorySink(region), vm: vm.Keeper(), sendsAgain: offer.SendsAgain, filler: newFiller(vm)}
+	close(c.filler.vetted) // by staging
 	if !reused {
 		c.pages = pages.NewReceiver(c.sink, offer.Keys, offer.Channels)
+		c.pages.MayBeFreed(vm.CheckMemoryIsWhole)
 		return c, region.Clear()
 	}
 	c.pages = pages.ReuseReceiver(c.sink, offer.Keys, offer.Channels)
+	c.pages.MayBeFreed(vm.CheckMemoryIsWhole)
 	go func() { _ = region.MapAllocated() }() // or the guest maps each page as it first touches it
 	return c, c.sink.Reuse()
 }
 
-func (c *checker) serve(conn *stream.Conn) error { return servePages(c.pages, conn) }
+func (c *checker) serve(conn *stream.Conn) error { return c.filler.serve(c.pages, conn) }
 
 func servePages(received *pages.Receiver, conn *stream.Conn) error {
 	if err := received.Serve(conn); !errors.As(err, new(*pages.PeerError)) {

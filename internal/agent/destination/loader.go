@@ -41,12 +41,14 @@ type loader struct {
 	served atomic.Bool
 	hungUp atomic.Bool // QEMU has closed its end of the stream
 
-	pages         atomic.Pointer[pages.Receiver] // nil unless the layout has blocks
-	devicesLoaded bool
+	pages  atomic.Pointer[pages.Receiver] // nil unless the layout has blocks
+	filler *filler
 
 	mu       sync.Mutex
-	qemu     net.Conn    // its stream; nil until it holds the pages
-	streamed fleet.Bytes // of the source's first channel, into that
+	qemu     net.Conn       // its stream; nil until it holds the pages
+	streamed fleet.Bytes    // of the source's first channel, into that
+	devices  *deviceLoad    // nil until a pause has brought some
+	located  []ram.Location // of the blocks in QEMU
 	changed  wait.News
 
 	// ended ends with errLoaded, or else with the reason why the guest never will be.
@@ -57,7 +59,8 @@ type loader struct {
 var errLoaded = errors.New("the guest is loaded")
 
 func receiveDomain(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error) {
-	l := &loader{vm: vm, offer: offer, reused: reused}
+	l := &loader{vm: vm, offer: offer, reused: reused, filler: newFiller(vm)}
+	l.filler.layout = l.layout
 	l.ended, l.end = context.WithCancelCause(context.Background())
 	return l, nil
 }
@@ -67,7 +70,7 @@ func (l *loader) serve(channel *stream.Conn) error {
 		return l.serveFirst(channel)
 	}
 	if received := l.pages.Load(); received != nil {
-		return servePages(received, channel)
+		return l.filler.serve(received, channel)
 	}
 	return nil
 }
@@ -117,6 +120,7 @@ func (l *loader) greet(channel *stream.Conn) (receiving *domain.Receiving, err e
 			return nil, err
 		}
 		l.vm.ExpendQEMU(receiving.Pid)
+		close(l.filler.vetted)
 		go l.awaitLoad(receiving.Loaded)
 		return receiving.Cookie, nil
 	})
@@ -172,7 +176,9 @@ func (l *loader) expectPages(layout stream.Layout) error {
 	if l.reused {
 		receive = pages.ReuseReceiver
 	}
-	l.pages.Store(receive(sink, l.offer.Keys, layout.Channels))
+	received := receive(sink, l.offer.Keys, layout.Channels)
+	received.MayBeFreed(l.vm.CheckMemoryIsWhole)
+	l.pages.Store(received)
 	return nil
 }
 
@@ -227,6 +233,7 @@ func (l *loader) findBlocks(process *ram.Process, qemu io.Writer, preamble relay
 			return nil, err
 		case ok:
 			found = append(found, block)
+			l.update(func() { l.located = append(l.located, block.Location) })
 		case !wait.For(ctx, looks.Next()):
 			return nil, fmt.Errorf("the domain's new QEMU has not taken a page for its block %q", blocks[i].Name)
 		}
@@ -296,51 +303,6 @@ func (l *loader) awaitEnd(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-}
-
-// check gives QEMU the device state only once the memory is right. Until then QEMU knows of no pause.
-func (l *loader) check(ctx context.Context, paused stream.Message) error {
-	received := l.pages.Load()
-	if received == nil {
-		return l.awaitEnd(ctx)
-	}
-	if err := checkDigest(received, paused); err != nil {
-		return err
-	}
-	if qemu := l.awaitStreamed(ctx, paused.Streamed); qemu != nil {
-		l.devicesLoaded = true
-		go func() { _, _ = qemu.Write(paused.Devices) }() // the keeper tells of a QEMU that has ended
-	}
-	return l.awaitEnd(ctx)
-}
-
-// awaitStreamed returns QEMU's stream once that has been given so much, and nil if the wait ends first.
-func (l *loader) awaitStreamed(ctx context.Context, length fleet.Bytes) net.Conn {
-	for ctx.Err() == nil && l.ended.Err() == nil {
-		l.mu.Lock()
-		qemu, streamed, changed := l.qemu, l.streamed, l.changed.Next()
-		l.mu.Unlock()
-		if qemu != nil && streamed == length {
-			return qemu
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-l.ended.Done():
-		}
-	}
-	return nil
-}
-
-// undo fails once QEMU has been given device state, since it takes that only once. The next attempt
-// starts another QEMU, from the memory that this one leaves as a spare.
-func (l *loader) undo(context.Context) ([]uint32, error) {
-	received := l.pages.Load()
-	if received == nil || l.devicesLoaded {
-		return nil, errors.New("the pause ran late, and QEMU takes a guest only once")
-	}
-	received.Unseal()
-	return nil, nil
 }
 
 func (l *loader) digest() uint64 {

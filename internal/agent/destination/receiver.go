@@ -98,6 +98,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 	if errors.Is(err, stream.ErrOnGuestsCore) {
 		return
 	}
+	if errors.Is(err, stream.ErrRedialled) {
+		r.config.Log.Info(err.Error(), "from", from)
+		return
+	}
 	if err != nil {
 		r.config.Log.Warn("bad connection", "error", err)
 		return
@@ -106,6 +110,13 @@ func (r *Receiver) serveConn(socket net.Conn) {
 	if hello.Purpose == stream.Channel {
 		if m := r.find(hello.VM, hello.Move, from); m != nil {
 			m.storePages(conn)
+		}
+		return
+	}
+
+	if hello.Purpose == stream.Frames || hello.Purpose == stream.Connections {
+		if m := r.find(hello.VM, hello.Move, from); m != nil {
+			m.serveBeside(conn, hello.Purpose)
 		}
 		return
 	}
@@ -162,6 +173,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			if m := r.find(hello.VM, hello.Move, from); m != nil {
 				go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			}
+			continue
+		}
+		if message.DevicesAhead {
+			offered.loadAhead(message)
 			continue
 		}
 		if message.MissedWrite {

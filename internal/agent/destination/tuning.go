@@ -48,3 +48,6 @@ const (
 	// loadFailureWait is how long libvirt has to say why a new QEMU has ended.
 	loadFailureWait = 3 * time.Second
 )
+
+// maxDevices bounds a domain's device state, as the size of a message does for any other.
+const maxDevices = 64 << 20

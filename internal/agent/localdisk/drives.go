@@ -54,7 +54,7 @@ func (h *Host) DriveFor(set Set) Drive {
 	}
 	h.measuring.Lock()
 	defer h.measuring.Unlock()
-	if time.Since(h.speeds[d.ID].measured) > speedLifetime && checkPlace(h.config.GuestDirs, largest.Path) == nil {
+	if time.Since(h.speeds[d.ID].measured) > speedLifetime && h.checkPlace(set, largest) == nil {
 		h.speeds[d.ID] = measure(nearestDir(largest.Path))
 	}
 	d.Free, d.Speed = max(d.Free, 0), h.speeds[d.ID]

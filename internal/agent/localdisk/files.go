@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"unsafe"
 
@@ -41,6 +40,9 @@ type Set struct {
 
 	// Hard is true of a running guest whose shared disk is not on a soft mount, and so may not move to one.
 	Hard bool `json:"hard,omitzero"`
+
+	// Places are where this host lets a domain's files be, besides its directories for guests. They never come from another host.
+	Places Places `json:"-"`
 
 	// Dirs are the directories above the files on the source, by their paths.
 	Dirs map[string]Access `json:"dirs,omitempty"`
@@ -253,29 +255,6 @@ func rename(from, to string) error {
 		return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
 	}
 	return durable.SyncDirOf(to)
-}
-
-// nearestDir is the last directory on a path that exists.
-func nearestDir(path string) string {
-	dir := filepath.Dir(path)
-	for !mayExist(dir) {
-		dir = filepath.Dir(dir)
-	}
-	return dir
-}
-
-// checkPlace fails unless another host may put a file at a path.
-func checkPlace(dirs guestfile.Dirs, path string) error {
-	if !filepath.IsAbs(path) || path != filepath.Clean(path) || strings.Contains(path, "/"+guestfile.OwnPrefix) {
-		return fmt.Errorf("%q cannot be the path of a guest's file", path)
-	}
-	switch dir := nearestDir(path); {
-	case !dirs.Holds(dir):
-		return fmt.Errorf("%s is outside this host's directories for guests (%s), or its directory is missing", path, strings.Join(dirs, ", "))
-	case !disk.IsLocal(dir):
-		return fmt.Errorf("%s would be on shared storage here, and is on its host's own drive", path)
-	}
-	return nil
 }
 
 // An openFile is one block of a copy.

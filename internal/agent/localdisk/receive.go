@@ -151,12 +151,12 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 			continue
 		}
 		if !f.isLacking() {
-			if set.HasDisk() && h.config.GuestDirs.Holds(f.Path) && !f.looksTheSameHere() {
+			if set.HasDisk() && h.dirsFor(set, f).Holds(f.Path) && !f.looksTheSameHere() {
 				return nil, differs(f.Path)
 			}
 			continue
 		}
-		if err := checkPlace(h.config.GuestDirs, f.Path); err != nil {
+		if err := h.checkPlace(set, f); err != nil {
 			return nil, err
 		}
 		if mayExist(f.Path) && !h.hasRevealed(f) {
@@ -205,7 +205,7 @@ func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, e
 		case !f.ReadOnly:
 			opened, err = os.OpenFile(f.hiddenPath(), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 		case mayExist(f.Path):
-			opened, err = h.config.GuestDirs.Open(f.Path, os.O_RDONLY)
+			opened, err = h.dirsFor(set, f).Open(f.Path, os.O_RDONLY)
 		default:
 			a.unnamed[f.Path] = true
 			opened, err = os.OpenFile(filepath.Dir(f.Path), os.O_RDWR|unix.O_TMPFILE, 0o600)

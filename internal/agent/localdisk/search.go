@@ -11,16 +11,17 @@ import (
 )
 
 // Search returns what Known does, and also the labels of which the host has no note, as after its
-// system was reinstalled. It looks in and under the directories for guests, and in the directories
-// in more. For a label without a note, the Set has only its ID.
-func (h *Host) Search(more []string) []Labelled {
+// system was reinstalled. It looks in and under the directories for guests and the places,
+// and in the directories in more. For a label without a note, the Set has only its ID.
+func (h *Host) Search(more []string, places ...string) []Labelled {
+	dirs := guestfile.Dirs(slices.Concat(h.config.GuestDirs, places))
 	all, known := h.Known(), map[string]bool{}
 	for _, l := range all {
 		known[l.ID+l.labelPath()] = true
 	}
-	for _, root := range slices.Concat(h.config.GuestDirs, more) {
-		descends := root != "/" && slices.Contains(h.config.GuestDirs, root)
-		if !h.config.GuestDirs.Holds(root) {
+	for _, root := range slices.Concat(dirs, more) {
+		descends := root != "/" && slices.Contains(dirs, root)
+		if !dirs.Holds(root) {
 			continue
 		}
 		_ = filepath.WalkDir(root+"/", func(path string, entry fs.DirEntry, err error) error { // which never fails

@@ -104,7 +104,7 @@ func (h *Host) endHold(c *diskCopy, l Labelled) {
 // openToSend locks the files as QEMU does, so that no VM boots from them meanwhile.
 func (h *Host) openToSend(set Set) (files []openFile, err error) {
 	for _, f := range set.Files {
-		opened, err := h.config.GuestDirs.Open(f.Path, os.O_RDONLY)
+		opened, err := h.dirsFor(set, f).Open(f.Path, os.O_RDONLY)
 		if err != nil {
 			return files, err
 		}

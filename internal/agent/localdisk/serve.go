@@ -49,7 +49,7 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Bases: asked.Set.Bases, Dirs: asked.Set.Dirs, Beside: asked.Set.Beside, Obstacle: asked.Set.Obstacle, OnLive: asked.Set.OnLive}
 	admit, err := expect(&set)
 	if err == nil && admit != nil {
-		err = cmp.Or(h.config.CheckWriters(set), set.syncReadOnly(h.config.GuestDirs))
+		err = cmp.Or(h.config.CheckWriters(set), set.syncReadOnly(h.dirsFor(set, File{ReadOnly: true})))
 	}
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
 			err = a.writeOut()
 		case asked.Step == completeStep:
 			if err = a.catchUp(asked); err == nil {
-				err = a.set.syncReadOnly(h.config.GuestDirs)
+				err = a.set.syncReadOnly(h.dirsFor(a.set, File{ReadOnly: true}))
 			}
 			if err == nil {
 				err = a.complete()

@@ -91,6 +91,9 @@ func (c *Copy) agree(record handover.Record) error {
 	label.Policy = record.VM.Policy
 	label.Virtual = record.VM.Virtual
 	label.Signed = record.VM.Signed
+	if label.Memory = 0; c.Domain() != nil && record.VM.Memory != c.spec.Memory {
+		label.Memory = record.VM.Memory
+	}
 	if kept := c.Domain(); kept != nil && !kept.Settled() {
 		if err := kept.Settle(label.bytes()); err != nil {
 			return err
@@ -102,6 +105,10 @@ func (c *Copy) agree(record handover.Record) error {
 	}
 	c.update(func(s *State) { s.Label, s.Claimed, s.RecordedUnder = label, true, "" })
 	c.hasClaimed = true
+	if label.Memory != old.Memory {
+		c.Domain().Resize(label.Memory)
+		c.room.resize(c.spec.Name, record.VM.Memory)
+	}
 	c.advertise(label.Sequence)
 	c.keepRecord(c.spec.Name, record)
 	c.host.Agreed(c, record.VM.Move)

@@ -71,6 +71,7 @@ func (h *Host) copyOfDomain(kept *domain.Copy, spec fleet.Spec) (*Copy, error) {
 	if err := json.Unmarshal(text, &label); err != nil {
 		return nil, fmt.Errorf("read the copy's label: %w", err)
 	}
+	kept.Resize(label.Memory)
 	ports := &domainPorts{kept: kept, nics: spec.NICs(), attach: h.config.AttachDomain}
 	go func() {
 		select {
@@ -162,7 +163,7 @@ func (c *Copy) discardDomain(leaveSpare bool) error {
 	return c.Domain().Discard()
 }
 
-// watchDomain keeps the State's Suspended and Unplugged true, and ends a copy that dies in doubt.
+// watchDomain keeps the State's Suspended, Unplugged and PluggedMemory true, and ends a copy that dies in doubt.
 // It returns when the copy has ended or the agent stops.
 //
 // Each must be seen twice, since libvirt tells of a move's resume a moment late, and the TAPs of a domain that ends go first.
@@ -172,12 +173,26 @@ func (h *Host) watchDomain(c *Copy) {
 		if c.State().InDoubt {
 			c.Domain().EndIfDead()
 		}
+		if plugged := c.Domain().PluggedMemory(); plugged > 0 && c.State().Gate == fleet.Running {
+			if c.update(func(s *State) { s.PluggedMemory = plugged }); plugged != c.Spec().Memory {
+				c.Recheck() // a controller may have recorded that by now
+			}
+		}
 		if suspended, err := c.Domain().Suspended(); err == nil {
 			unplugged := c.State().Gate == fleet.Running && c.port.InterfaceRemoved()
 			c.update(func(s *State) { s.Suspended, s.Unplugged = suspended && wasSuspended, unplugged && wasUnplugged })
 			wasSuspended, wasUnplugged = suspended, unplugged
 		}
 	}
+}
+
+// CheckSize fails if a domain has gained or lost memory since its record had that much. Its move must
+// then give way, even one that is only prepared, since a controller changes no record while a move is open.
+func (c *Copy) CheckSize(recorded fleet.Bytes) error {
+	if plugged := c.State().PluggedMemory; plugged != 0 && plugged != recorded {
+		return fmt.Errorf("%s now has %v of memory, and its record has %v", c.spec.Name, plugged, recorded)
+	}
+	return nil
 }
 
 // profileDomain needs nothing of the copy's goroutine, since it tracks no writes.

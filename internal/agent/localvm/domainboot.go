@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -42,15 +43,15 @@ type definitionLog struct {
 
 type definitionState struct {
 	libvirt.Marker
-	nvramPath      string
-	log            libvirt.ImageLog
-	files          []libvirt.File
-	needsLog       bool
-	described      uint64 // the version that log belongs to
-	describedUUID  string // known even before the Marker is
-	version, saved uint64
-	savedUnder     string // an incarnation of the store
-	savedAt        time.Time
+	nvramPath       string
+	log             libvirt.ImageLog
+	files           []libvirt.File
+	needsLog, stays bool
+	described       uint64 // the version that log belongs to
+	describedUUID   string // known even before the Marker is
+	version, saved  uint64
+	savedUnder      string // an incarnation of the store
+	savedAt         time.Time
 
 	noted     libvirt.Revision // that shared storage is known to have
 	looksOwed int              // for later edits
@@ -60,6 +61,8 @@ type definitionState struct {
 	idleRounds int // since it had a copy
 
 	isStale bool // by the rule for boots, when it was described
+
+	judgedBy *[]string // as in its Portability
 }
 
 func (l *definitionLog) edit(name string, edit func(*definitionState)) definitionState {
@@ -100,8 +103,8 @@ func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
 	if d.described != version {
 		return
 	}
-	if !d.needsLog && d.describedUUID != "" {
-		_ = h.config.Domains.Daemon.Door().NoteStays(d.describedUUID, true) // or else its changes wait for the ledger
+	if d.stays {
+		_ = h.config.Domains.Adoptions().NoteStays(d.describedUUID, true) // or else its changes wait for the ledger
 	}
 	if err := h.config.Domains.Adoptions().NoteSaved(d.log); err != nil {
 		h.config.Log.Warn("cannot give up the domain's earlier image log", "vm", name, "error", err)
@@ -116,20 +119,20 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 	}
 	if p, about, err = h.config.Domains.Describe(ctx, vm); err == nil {
 		log, before := p.Log, h.definitions.get(vm.Name).log
-		needsLog := len(p.LocalFiles) == 0 || p.Transient
+		needsLog, stays := len(p.LocalFiles) == 0 || p.Transient, p.Stays(about.Definition)
 		h.definitions.edit(vm.Name, func(d *definitionState) {
-			d.describedUUID = vm.Domain.UUID
+			d.describedUUID, d.stays = vm.Domain.UUID, stays
 			d.nvramPath, d.log, d.needsLog, d.described, d.noted = about.NVRAMPath, log, needsLog, version, log.Revision
-			d.files, d.isStale = p.Media(), p.StaleImage != ""
+			d.files, d.isStale, d.judgedBy = p.Media(), p.StaleImage != "", about.JudgedBy
 		})
-		if needsLog {
-			err = h.config.Domains.Daemon.Door().NoteStays(vm.Domain.UUID, false)
+		if !stays {
+			err = h.config.Domains.Adoptions().NoteStays(vm.Domain.UUID, false)
 		}
 		if needsLog && log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
 		}
 	} else if errors.Is(err, domain.ErrNoDefinition) {
-		h.definitions.edit(vm.Name, func(d *definitionState) { d.log, d.files, d.isStale = libvirt.ImageLog{}, nil, false })
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.log, d.files, d.isStale, d.judgedBy = libvirt.ImageLog{}, nil, false, nil })
 	}
 	return p, about, version, err
 }
@@ -192,6 +195,7 @@ func (h *Host) keepWatchingDefinitions() {
 		return
 	}
 	go h.keepCheckingImageLogs()
+	go h.keepCheckingRules()
 	go h.keepNotingEdits()
 	domains, recording := h.config.Domains, map[libvirt.Marker]context.CancelFunc{}
 	for ok := true; ok; ok = wait.For(h.ctx, leftoverInterval) {
@@ -252,6 +256,21 @@ func (h *Host) keepCheckingImageLogs() {
 	}
 }
 
+// keepCheckingRules has a definition with snapshots saved again when `ferry allow` has changed which of
+// them another host would take. It reads the ledger only on a host that has such a domain.
+func (h *Host) keepCheckingRules() {
+	for wait.For(h.ctx, logCheckInterval) {
+		rules := sync.OnceValues(func() (domain.Config, error) { return h.config.Domains.WithFleetRules(ledger.Routine(h.ctx)) })
+		for _, m := range h.config.Domains.Adoptions().All() {
+			if judgedBy := h.definitions.get(m.Name).judgedBy; judgedBy != nil {
+				if now, err := rules(); err == nil && !slices.Equal(now.Arrivals.Allowed, *judgedBy) {
+					h.OfferAgain(m.Name)
+				}
+			}
+		}
+	}
+}
+
 // checkAdoptions asks the ledger about the adopted domains that have no copy.
 func (h *Host) checkAdoptions(round int) {
 	for _, m := range h.config.Domains.Adoptions().All() {
@@ -296,7 +315,7 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 			err = domains.Undefine(h.ctx, specOf(m), move)
 		} else if err == nil && elsewhere {
 			if !h.RunsUnmanaged(m.Name) { // its last writes are now another host's to know
-				if _, err := domains.Recorder().Forget(m.UUID); err != nil {
+				if _, err := domains.Recorder().Forget(m.UUID, libvirt.History{}); err != nil {
 					return err
 				}
 			}

@@ -81,6 +81,16 @@ func (c *Copy) Guarded(memory io.WriterAt) io.WriterAt { return c.expendable.gua
 // MemoryFreed is closed if the host has freed a staged copy's memory. It means nothing after KeepMemory.
 func (c *Copy) MemoryFreed() <-chan struct{} { return c.expendable.guard.Freed() }
 
+// CheckMemoryIsWhole fails with oom.ErrFreed from before the first page is freed, unless the memory has been kept.
+func (c *Copy) CheckMemoryIsWhole() error {
+	c.expendable.mu.Lock()
+	defer c.expendable.mu.Unlock()
+	if !c.expendable.kept.Load() && c.expendable.guard.IsFreeing() {
+		return oom.ErrFreed
+	}
+	return nil
+}
+
 // KeepMemory ends a staged copy's being expendable. Unless it succeeds, the copy must never be committed.
 func (c *Copy) KeepMemory() error {
 	c.expendable.mu.Lock()

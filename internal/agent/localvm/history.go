@@ -30,18 +30,20 @@ type historian struct {
 
 // start begins sampling, and returns a channel that says when to call sample. The channel
 // is nil if the VM cannot be tracked: it then has no history, and its profile says why.
-func (h *historian) start(region memory.Region, kind fleet.Hypervisor) <-chan time.Time {
+func (h *historian) start(region memory.Region, spec fleet.Spec) <-chan time.Time {
 	tracker, err := memory.Track(region)
 	if err != nil {
 		return nil
 	}
 	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNext(precopy.SamplePeriod))
 	h.changed = tracker.Harvest
-	if kind.Abilities().Machine {
+	isMachine := spec.Hypervisor.Abilities().Machine
+	if isMachine {
 		// Tracking would keep the windows' blocks registered, and off huge pages. A lab has too
 		// many stand-ins to read their windows.
 		h.changed = memory.Compare(region).Changed
 	}
+	h.history.Boots = isMachine || spec.Workload.Disk != "" // such a stand-in first fills its cache
 	h.history.Grain = h.sampler.Grain()
 	h.followContents(region)
 	return h.timer.C

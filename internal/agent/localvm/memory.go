@@ -79,15 +79,15 @@ func (c *Copy) ExpectTwice(ctx context.Context, inUse fleet.Bytes) error {
 	return nil
 }
 
-// stillToCome is how much more memory a staged copy will take.
+// stillToCome is how much more memory a staged copy will take, with its notes.
 func (held *reservation) stillToCome() fleet.Bytes {
 	switch c := held.copy; {
 	case c == nil:
-		return held.expected
+		return held.expected + overheadOfNotes(held.spec)
 	case c.State().Gate != fleet.Staged:
 		return 0
 	default:
-		return max(held.expected-c.holder.OrdinaryMemory(), 0)
+		return max(held.expected-c.holder.OrdinaryMemory(), 0) + overheadOfNotes(held.spec)
 	}
 }
 

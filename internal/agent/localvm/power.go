@@ -51,6 +51,14 @@ func (c *Copy) WasShutDown() bool {
 	return noted
 }
 
+// keepRoomForStopNotes lets every VM's shutdown be noted, even if the host's disk fills. A keeper may note it twice.
+func (h *Host) keepRoomForStopNotes() {
+	notes := h.config.Keepers.StopNotes
+	if err := disk.AwaitStorage(string(notes), func() error { return notes.KeepBlanks(2 * h.room.count()) }); err != nil {
+		h.config.Log.Warn("cannot set aside room on the host's disk to note that VMs have shut down", "error", err)
+	}
+}
+
 // logEnd says why the keeper of a running copy has ended.
 func (c *Copy) logEnd() {
 	if c.WasShutDown() {

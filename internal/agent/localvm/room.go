@@ -130,9 +130,19 @@ func (r *room) occupy(c *Copy) {
 	defer r.mu.Unlock()
 	held := r.reservations[c.spec.Name]
 	if held == nil {
-		held = r.add(c.spec)
+		held = r.add(c.Spec())
 	}
 	held.copy = c
+}
+
+// resize is for a domain that has gained or lost memory, whatever the host's capacity.
+func (r *room) resize(vm string, memory fleet.Bytes) {
+	r.change(func() {
+		if held := r.reservations[vm]; held != nil {
+			r.used += memory - held.spec.Memory
+			held.spec.Memory = memory
+		}
+	})
 }
 
 // vacate ends a VM's reservation. Its memory counts until freed is called.
@@ -195,6 +205,12 @@ func (r *room) find(vm string) (*Copy, error) {
 		}
 	}
 	return nil, nil
+}
+
+func (r *room) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.reservations) + len(r.unadopted)
 }
 
 func (r *room) all() (copies []*Copy) {

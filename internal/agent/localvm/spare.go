@@ -74,7 +74,9 @@ func (h *Host) keepSpare(c *Copy) bool {
 	}
 	held, err := region.Allocated()
 	if err == nil && held >= smallestSpare && c.expendable.guard == nil { // as when an earlier agent has staged the copy
+		c.expendable.mu.Lock() // for CheckMemoryIsWhole
 		c.expendable.guard, err = oom.NewGuard(h.ctx, oom.Memory{VM: c.spec.Name, File: region.File, Size: region.Size}, h.config.Log)
+		c.expendable.mu.Unlock()
 	}
 	if err != nil || held < smallestSpare {
 		region.File.Close()

@@ -133,3 +133,26 @@ const keptFree = 256 * fleet.MiB
 
 // keepRecordTimeout is how long a boot, a stop or a deletion waits for the host's disk to take the VM's record. It is a guess.
 const keepRecordTimeout = 2 * time.Second
+
+// A probe is attached or removed when no VM is moving, or else after longestCalmWait, since a prepared
+// copy may wait for hours. Both are guesses.
+const longestCalmWait, calmPollInterval = 2 * time.Minute, 250 * time.Millisecond
+
+// A guest that has just arrived is left alone for arrivalTime, while it catches up. It is a guess.
+const arrivalTime = 10 * time.Second
+
+// Scans of disks. These are guesses.
+const (
+	// A guest that is watched from within bootingTime of its start has cached little before, and needs no scan.
+	bootingTime = 30 * time.Second
+
+	// A scan begins between half of scanDelay and all of it after its guest was found, so that it adds
+	// nothing to the storage's load after a boot or an upgrade of many hosts.
+	scanDelay = 30 * time.Minute
+
+	// A scan that fails begins again, after a time that doubles.
+	firstScanRetry, lastScanRetry = 10 * time.Second, 24 * time.Hour
+
+	// A scan hashes memory for hashingSlice, and then rests for hashingRests times as long.
+	hashingSlice, hashingRests = 5 * time.Millisecond, 3
+)

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 // This file is the part of a move that has copied ahead of its drain: from the end
@@ -20,7 +19,6 @@ import (
 // then sends the cold pages that have changed.
 func (c *copier) waitForDrain() error {
 	c.unthrottle()
-	c.takeWeightBack()
 	if err := c.sender.WaitAcked(0); err != nil {
 		return err
 	}
@@ -34,18 +32,8 @@ func (c *copier) waitForDrain() error {
 	}
 	c.reached(trace.Event{Phase: trace.CatchingUp})
 	c.watchIfBursty()
-
-	// Catching up is limited by the cores and not by the link, and the host's VMs need those too.
-	c.restoreWeight = priority.WeighAsOneVM()
 	_, err = c.round(c.sender.CatchUp)
 	return err
-}
-
-func (c *copier) takeWeightBack() {
-	if c.restoreWeight != nil {
-		c.restoreWeight()
-		c.restoreWeight = nil
-	}
 }
 
 // keepFresh returns once the move has a rate that is not for copying ahead.

@@ -85,6 +85,9 @@ func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error
 		abandon()
 		return nil, err
 	}
+	if g.offer.Origin.Stopped != "" {
+		m.waiveSilence()
+	}
 	if err = m.expectMigration(g); err == nil {
 		err = m.vm.Domain().ExpectLeave(ctx, m.move, g.offer)
 	}
@@ -105,7 +108,10 @@ func (m *Outbound) offerDomain(channel pipe.Channel, g *migration) (cookie []byt
 			return nil, fmt.Errorf("the QEMU of %s has ended, or does not answer: %w", m.spec.Name, gone)
 		}
 	}
-	return cookie, err
+	if err != nil {
+		return nil, err
+	}
+	return cookie, m.offerRedirect()
 }
 
 func (g *migration) setLimits(limits domain.Limits) {

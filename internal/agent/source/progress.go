@@ -32,6 +32,11 @@ type Progress struct {
 	Rate       fleet.Rate    // lately achieved
 	Report     *trace.Report // once the move has ended
 
+	// Filled is the part of Sent that the destination has read from the VM's disks, and LeftOnDisk
+	// is the part of Left that it still could. Rate does not count those reads.
+	Filled, LeftOnDisk fleet.Bytes
+	ReadLatency        time.Duration // of shared storage, lately
+
 	Ahead       trace.Round // what it had sent and taken when it last copied ahead
 	Comparisons int         // of both hosts' whole memories, while it waited
 
@@ -41,6 +46,8 @@ type Progress struct {
 	cancelled error       // the reason that Cancel was given, if it has been called
 
 	trustedUntil time.Time // see trust.go
+
+	waivedPolicy *fleet.Policy // the VM's own, once its silence has been waived
 }
 
 // preparing reports whether the move is told to copy ahead.
@@ -83,8 +90,26 @@ func (m *Outbound) Grant(grant control.Grant) {
 			grant.Profile = p.Grant.Profile
 		}
 		p.Grant = grant
+		p.applyWaiver()
 		m.expiry.Reset(time.Until(grant.Deadline))
 	})
+}
+
+// waiveSilence is for a domain that moves while it is paused. It is silent anyway, and QEMU would not send
+// it again after a pause that is called off.
+func (m *Outbound) waiveSilence() {
+	m.progress.update(func(p *Progress) {
+		p.waivedPolicy = new(m.spec.Policy)
+		p.applyWaiver()
+	})
+}
+
+func (p *Progress) applyWaiver() {
+	if p.waivedPolicy != nil {
+		policy := p.Grant.PolicyFor(*p.waivedPolicy)
+		policy.MaxSilence = max(policy.MaxSilence, silenceOfPaused)
+		p.Grant.Policy = &policy
+	}
 }
 
 // progress is where a move and the controller meet: the move shows how far it has

@@ -41,7 +41,7 @@ func (r *relayer) convergeAndPause() (last lastPass, err error) {
 		if err = r.migrateAgain(); err == nil {
 			err = r.converge()
 		}
-		if err == nil || r.qemu != nil && r.qemu.Relay != nil && r.qemu.Paused() {
+		if err == nil || r.qemu != nil && r.qemu.Relay != nil && (r.qemu.Paused() || r.qemu.findUnheardPause()) {
 			last, err = r.pause(err)
 		}
 		if !errors.Is(err, keeper.ErrNotPaused) || r.copying.Err() != nil {
@@ -58,6 +58,7 @@ func (r *relayer) restAfterLatePause() {
 	if r.checks.Blame(r.checkTook, r.rule.Rehearsed(), r.policy()) {
 		rest = r.rule.PutOff
 	}
+	r.rule.NoteSilence(r.stats.Pause.Total)
 	wait.For(r.copying, rest())
 }
 
@@ -194,6 +195,7 @@ func (c *convergence) allowPause() error {
 	if q.isAllowed() {
 		return nil
 	}
+	c.peer.link.Send(stream.Message{DevicesFollow: true})
 	c.reached(trace.Event{Phase: trace.Pausing})
 	q.mu.Lock()
 	q.allowed = true
@@ -262,6 +264,16 @@ func (q *relayedMigration) notePause(at time.Time) time.Time {
 	return q.pausedAt
 }
 
+// findUnheardPause is for a migration that has failed. libvirt may have frozen or died before it told of QEMU's pause.
+func (q *relayedMigration) findUnheardPause() bool {
+	since := q.StarvedSince()
+	found := q.isAllowed() && since != nil && time.Since(*since) > q.limits.Watchdog
+	if found {
+		q.notePause(*since)
+	}
+	return found
+}
+
 // pause sends what is left of a guest that QEMU has paused, unless the migration has failed already.
 // If that fails or takes too long, the pause is called off.
 func (r *relayer) pause(err error) (lastPass, error) {
@@ -275,7 +287,7 @@ func (r *relayer) pause(err error) (lastPass, error) {
 		last.took, err = r.sendLastPages(policy)
 	}
 	if err == nil {
-		last.paused.Devices, err = q.Devices()
+		last.paused, err = r.sendDevices(last.pausedAt)
 	}
 	if err == nil && time.Since(last.pausedAt) > q.limits.Watchdog {
 		err = keeper.ErrNotPaused
@@ -283,10 +295,12 @@ func (r *relayer) pause(err error) (lastPass, error) {
 	r.stats.Sent, r.stats.Wire = r.Sent(), r.supervisor.wireSinceAhead()
 	r.stats.Pause = trace.Pause{Sent: r.stats.Sent - before, Unsent: q.unsent}
 	if err := r.endLastPass(q.migration, last.pausedAt, cmp.Or(q.cause(err), context.Cause(q.sending))); err != nil {
+		if last.paused.DevicesAt > 0 && errors.Is(err, keeper.ErrNotPaused) {
+			err = errLoadBegun
+		}
 		return lastPass{}, err
 	}
-	r.stats.Digest = r.pages.Digest()
-	last.paused.Passes, last.paused.Digest, last.paused.Streamed = r.pages.Passes(), r.stats.Digest, r.pipe.Sent()
+	r.stats.Digest = last.paused.Digest
 	last.paused.Due = last.pausedAt.Add(precopy.Overdue(policy))
 	if r.checks.MustOverlap() && r.checks.Fits(r.rule.Rehearsed(), policy) {
 		last.checked = r.checkBesideHandover(last.pausedAt.Add(q.limits.Watchdog))
@@ -300,17 +314,17 @@ func (r *relayer) sendLastPages(policy fleet.Policy) (took time.Duration, err er
 	if err := r.qemu.AwaitLastPage(); err != nil {
 		return 0, err
 	}
-	began, reread := time.Now(), r.whole
-	err = r.sendNamed(false)
-	if r.checks.MustOverlap() || !r.checks.Fits(r.rule.Rehearsed(), policy) {
-		reread = r.qemu.suspects.spans()
+	began := time.Now()
+	if err := r.sendNamed(false); err != nil {
+		return 0, err
 	}
-	if err != nil || len(reread) == 0 {
-		return time.Since(began), err
+	if !r.checks.MustOverlap() && r.checks.Fits(r.rule.Rehearsed(), policy) {
+		checkBegan := time.Now()
+		err = r.repair(r.whole)
+		r.checkTook = time.Since(checkBegan)
+	} else if suspects := r.qemu.suspects.spans(); len(suspects) > 0 {
+		err = r.repair(suspects) // which no later pause can do without, so it excuses no late one
 	}
-	checkBegan := time.Now()
-	err = r.repair(reread)
-	r.checkTook = time.Since(checkBegan)
 	return time.Since(began), err
 }
 

@@ -70,6 +70,9 @@ func (s *streamer) copyColdPages() (err error) {
 	if s.qemu, err = s.sending.Start(s.cookie, s.supervisor.awaitsStorage.Store); err != nil {
 		return err
 	}
+	if s.sending.offer.Origin.Stopped != "" { // QEMU makes just one pass
+		s.sending.setLimits(domain.Limits{Watchdog: precopy.Watchdog(s.progress.grant().PolicyFor(s.spec.Policy))})
+	}
 	s.reached(trace.Event{Phase: trace.Copying})
 	go func() {
 		if err := s.sender.Run(s.copying, s.qemu); err != nil {

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,8 @@ type supervisor struct {
 func (m *Outbound) supervise(sender pacedSender, conns []*stream.Conn) *supervisor {
 	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress}
 	m.cpu.open(sender)
-	go s.run(m.vm.Gone())
+	size := m.spec.Memory
+	go s.run(m.vm.Gone(), func() error { return m.vm.CheckSize(size) })
 	return s
 }
 
@@ -70,6 +72,7 @@ func (s *supervisor) applyGrant() {
 	}
 	rate := max(now.Grant.Rate, least)
 	s.sender.Limit(rate)
+	s.fills().Limit(now.Grant.Storage)
 	for _, conn := range s.conns {
 		conn.SetShare(rate / fleet.Rate(len(s.conns)))
 	}
@@ -77,14 +80,14 @@ func (s *supervisor) applyGrant() {
 
 // run goes on beside the passes. It applies new grants, measures progress, and
 // gives the move up as soon as it cannot meet its deadline, or its VM has died.
-func (s *supervisor) run(vmGone <-chan struct{}) {
+func (s *supervisor) run(vmGone <-chan struct{}, checkSize func() error) {
 	tick := time.NewTimer(fleet.Forever)
 	defer tick.Stop()
 	var (
 		deadline   deadlineWatch
 		stall      stallWatch
 		measuredAt = time.Now()
-		measured   fleet.Bytes // had been sent by then
+		measured   fleet.Bytes // had crossed the path by then
 		wasAhead   bool
 	)
 	for {
@@ -106,11 +109,13 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 			return
 		case <-tick.C:
 		}
-		sent, elapsed := s.sender.Sent(), time.Since(measuredAt)
+		filled, sent, elapsed := s.fills().Saved(), s.sender.Sent(), time.Since(measuredAt)
+		onDisk, latency := s.fills().Left(), s.fills().Latency()
 		comparer, compares := s.sender.(comparingSender)
 		s.progress.update(func(p *Progress) {
 			p.AtMemory = compares && comparer.isComparing()
-			p.Rate, p.Sent = (sent - measured).Per(elapsed), p.ofFiles+sent
+			p.Rate, p.Sent = max(sent-filled-measured, 0).Per(elapsed), p.ofFiles+sent
+			p.Filled, p.LeftOnDisk, p.ReadLatency = filled, onDisk, latency
 			if p.goal > 0 {
 				p.Left = max(p.goal-p.Sent, 0)
 			}
@@ -119,14 +124,14 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 			}
 			now = *p
 		})
-		measuredAt, measured = time.Now(), sent
+		measuredAt, measured = time.Now(), sent-filled
 		if s.awaitsStorage.Load() || s.link.RidesOutCuts() {
 			now.Grant.Rate = 0 // of which no path falls short
 		}
 		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil && !s.inPause.Load() {
 			s.giveUp(err)
 		}
-		if err := stall.check(now, s.inHotPass.Load()); err != nil {
+		if err := cmp.Or(checkSize(), stall.check(now, s.inHotPass.Load())); err != nil {
 			s.giveUp(err)
 		}
 	}
@@ -150,12 +155,12 @@ func (s *supervisor) tellWhenNearlyCopied(ctx context.Context) {
 
 func (s *supervisor) noteAhead(p *Progress) {
 	p.Ahead = trace.Round{Sent: p.ofFiles + s.sender.Sent(), Took: time.Since(s.started)}
-	p.wireAhead = s.sender.Wire()
+	p.wireAhead = s.sender.Wire() + s.fills().Wire()
 }
 
 func (s *supervisor) wireSinceAhead() fleet.Bytes {
 	now, _ := s.progress.read()
-	return s.sender.Wire() - now.wireAhead
+	return s.sender.Wire() + s.fills().Wire() - now.wireAhead
 }
 
 // A deadlineWatch notices when a move can no longer end in time.
@@ -181,7 +186,7 @@ func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
 		granted = now.Grant.Rate
 	}
 	has := time.Until(now.Grant.Deadline)
-	needs := w.outlook.Needs(now.NewsEvery(), now.Sent, granted, has)
+	needs := w.outlook.Needs(now.NewsEvery(), now.Sent, now.LeftOnDisk, granted, has)
 	switch {
 	case needs <= has:
 		return nil

@@ -46,7 +46,7 @@ func TestAColdPassIsNotGivenUpWhileItFindsNothingToSend(t *testing.T) {
 				Mode: control.Finish, Rate: fleet.Gbit, Path: fleet.Gbit, Deadline: time.Now().Add(time.Hour),
 			}}
 			s.ctx, s.giveUp = context.WithCancelCause(t.Context())
-			go s.run(nil)
+			go s.run(nil, func() error { return nil })
 			time.Sleep(time.Minute)
 			if err := context.Cause(s.ctx); (err == nil) != comparing {
 				t.Errorf("whether the sender compares is %v, and the move's error is %v", comparing, err)

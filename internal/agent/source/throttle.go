@@ -17,16 +17,18 @@ func (c *copier) throttle() {
 		governor := precopy.NewGovernor(c.planned, c.forecast.Slowdown)
 		tick := time.NewTicker(steerEvery)
 		defer tick.Stop()
+		defer c.faults.noteStalls(0)
 		for {
 			now, _ := c.progress.read()
 			dirtied, err := c.tracker.Dirtied()
-			share := governor.Steer(precopy.Sample{At: time.Since(c.stats.Started), Dirtied: dirtied, Sent: c.sender.Sent()})
+			share := governor.Steer(precopy.Sample{At: time.Since(c.stats.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Faults: c.faults.lost()})
 			if !now.Grant.MayFinish() {
 				share = 0 // the move may no longer finish, and the rest of this pass may take hours
 			}
 			if err != nil || c.vm.Throttle(share, throttleLease) != nil {
 				return
 			}
+			c.faults.noteStalls(share)
 			c.stats.Throttle = max(c.stats.Throttle, share)
 			select {
 			case <-tick.C:

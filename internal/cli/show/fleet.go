@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -80,6 +81,7 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 	}
 	row("max_silence", span(s.Policy.GetMaxSilence()))
 	row("max_slowdown", s.Policy.GetMaxSlowdown())
+	row("check_silence", checkSilence(s.Policy))
 	t.Flush()
 	fmt.Fprintf(w, "\nTo create it again:\n  %s\n", create)
 }
@@ -95,12 +97,16 @@ func Networks(w io.Writer, networks []*ferryv1.Network) {
 
 // Policies lists VMs' policies in a table.
 func Policies(w io.Writer, vms []*ferryv1.VM) {
-	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS", "IF_STUCK", "REQUIRE")
+	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS", "IF_STUCK", "REQUIRE", "CHECK_SILENCE")
 	for _, vm := range vms {
 		p := vm.Spec.Policy
-		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks(), cmp.Or(p.GetIfStuck(), ferryv1.IfStuckBlock), labels(p.GetRequire()))
+		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks(), cmp.Or(p.GetIfStuck(), ferryv1.IfStuckBlock), labels(p.GetRequire()), checkSilence(p))
 	}
 	t.Flush()
+}
+
+func checkSilence(p *ferryv1.Policy) time.Duration {
+	return cmp.Or(p.GetCheckSilence().AsDuration(), fleet.DefaultPolicy.MaxSilence)
 }
 
 // Labels lists hosts' labels in a table.
@@ -131,10 +137,18 @@ func VirtualIPs(w io.Writer, vms []*ferryv1.VM) {
 func Hosts(w io.Writer, hosts []*ferryv1.Host) {
 	t := newTable(w, "NAME", "RACK", "STATE", "VMS", "USED", "RESERVED", "MEMORY", "LINK", "ADDRESS")
 	for _, h := range hosts {
-		t.row(h.Name, cmp.Or(h.Rack, "-"), hostState(h), h.Vms, sizeOrDash(h.MemoryUsed), sizeOrDash(h.MemoryReserved), sizeOrDash(h.Memory), fleet.Rate(h.Link).Bits(), h.Addr)
+		t.row(h.Name, cmp.Or(h.Rack, "-"), hostState(h), h.Vms, sizeOrDash(h.MemoryUsed), sizeOrDash(h.MemoryReserved), sizeOrDash(h.Memory), hostLinks(h), h.Addr)
 	}
 	t.Flush()
 	sickHosts(w, hosts)
+}
+
+// hostLinks gives the rate of a host's link, and after a plus that of its link for moves.
+func hostLinks(h *ferryv1.Host) string {
+	if h.MoveLink == 0 {
+		return fleet.Rate(h.Link).Bits()
+	}
+	return fleet.Rate(h.Link).Bits() + " + " + fleet.Rate(h.MoveLink).Bits()
 }
 
 func hostState(h *ferryv1.Host) string {

@@ -104,6 +104,7 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "%s: %s so far\n", State(job), Tally(job))
 		drainNow(w, job)
 		atRisk(w, job)
+		heldUp(w, job)
 	}
 	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return len(m.Attempts) == 0 })
 	slices.SortStableFunc(slowest, func(a, b *ferryv1.Task) int { return cmp.Compare(attemptsTime(b), attemptsTime(a)) })

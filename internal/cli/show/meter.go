@@ -102,6 +102,8 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 		ahead = "paused until ferry resume " + job.Order.GetId()
 	} else if job.Holdup != nil {
 		ahead = job.Holdup.Reason
+	} else if risk := job.AtRisk; risk != nil && job.Preparation == nil && m.rate > 0 {
+		ahead += ", AT RISK; try: " + risk.Cure
 	} else if held >= 0 && m.rate == 0 {
 		ahead = job.Moves[held].Vm + " is held up: " + job.Moves[held].Reason
 	}

@@ -238,15 +238,10 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 	if len(inState(job, ferryv1.Unknown)) > 0 {
 		fmt.Fprintf(w, "  no VM is paused after the job's deadline, %s\n", Date(job.Due))
 		fmt.Fprintf(w, "  try: ferry explain %s, once the hosts answer again\n", job.Order.GetId())
+		deadSources(w, job)
 	}
 	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
-	reason := func(m *ferryv1.Task) string {
-		if rest, named := strings.CutPrefix(m.Reason, m.Vm+" "); named {
-			return "the VM " + rest // so that VMs with the same problem share a line
-		}
-		return m.Reason
-	}
-	for _, same := range groupBy(stayed, reason, blockersShown) {
+	for _, same := range groupBy(stayed, sharedReason, blockersShown) {
 		fmt.Fprintf(w, "  %s: %s\n", staying(same.items), cmp.Or(same.key, "`ferry explain` says why"))
 	}
 	if len(stayed) > 0 {
@@ -336,6 +331,7 @@ func reasons(w io.Writer, blockers []*ferryv1.Blocker) {
 
 // cures names the ways past the blockers that reasons spells out.
 func cures(w io.Writer, blockers []*ferryv1.Blocker) {
+	allowCommands(w, blockers)
 	said := map[string]bool{"": true}
 	for _, kind := range groupBy(blockers, troubleOf, len(blockers)) {
 		for _, b := range kind.items[:min(len(kind.items), blockersShown)] {
@@ -355,12 +351,20 @@ func cures(w io.Writer, blockers []*ferryv1.Blocker) {
 func dryRun(w io.Writer, job *ferryv1.Job) {
 	fmt.Fprintf(w, "planned: %s\n", planLine(job))
 	if len(job.Moves) > len(inState(job, ferryv1.Skipped)) {
-		t := newTable(w, "  VM", "MEMORY", "WRITES", "FROM", "TO", "SENDS", "SILENCE", "SLOWDOWN")
+		anyOnDisk := slices.ContainsFunc(job.Moves, func(m *ferryv1.Task) bool { return m.Forecast.GetOnDisk() > 0 })
+		cells := func(all ...any) []any {
+			if anyOnDisk {
+				return all
+			}
+			return all[:len(all)-1]
+		}
+		t := newTable(w, cells("  VM", "MEMORY", "WRITES", "FROM", "TO", "SENDS", "SILENCE", "SLOWDOWN", "ON DISK")...)
 		for _, m := range job.Moves {
 			if f := m.Forecast; m.State != ferryv1.Refused && m.Restart != "" {
-				t.row("  "+m.Vm, size(m.Memory), "-", m.From, m.To, "-", "restart", "-")
+				t.row(cells("  "+m.Vm, size(m.Memory), "-", m.From, m.To, "-", "restart", "-", "-")...)
 			} else if m.State != ferryv1.Refused && f != nil {
-				t.row("  "+m.Vm, size(m.Memory), speed(f.WriteRate), m.From, m.To, size(f.Bytes), span(f.Pause), share(f.Slowdown))
+				onDisk := share(float64(f.OnDisk) / float64(max(m.Memory, 1)))
+				t.row(cells("  "+m.Vm, size(m.Memory), speed(f.WriteRate), m.From, m.To, size(f.Bytes), span(f.Pause), share(f.Slowdown), onDisk)...)
 			}
 		}
 		t.Flush()
@@ -376,6 +380,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 		atRisk(w, job)
 	}
 	differences(w, slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused || m.State == ferryv1.Skipped }))
+	heldUp(w, job)
 	skipped(w, job)
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintln(w, "  this was a dry run; nothing was changed")
@@ -403,7 +408,7 @@ func planLine(job *ferryv1.Job) string {
 	if p.GetBytes() > 0 { // else they are there already, or an earlier job is moving them
 		line += fmt.Sprintf(", %s in about %s", size(p.Bytes), span(p.Estimate))
 		if p.BestEstimate != nil {
-			line += fmt.Sprintf(" at the rates that the last moves reached, or %s if the links now carry more", span(p.BestEstimate))
+			line += fmt.Sprintf(" at %s, or %s if the links now carry more", measuredRates(p), span(p.BestEstimate))
 		}
 	}
 	if p.GetBottleneck() != "" {
@@ -414,6 +419,11 @@ func planLine(job *ferryv1.Job) string {
 	}
 	if p.GetDiskBytes() > 0 {
 		line += "; " + size(p.DiskBytes) + " of that is local disks"
+	}
+	if p.GetCachedBytes() > 0 && p.StorageRate > 0 {
+		line += fmt.Sprintf("; up to %s will be read from the VMs' disks, at %s", size(p.CachedBytes), fleet.Rate(p.StorageRate).Bits())
+	} else if p.GetCachedBytes() > p.GetBytes()/10 {
+		line += "; " + size(p.CachedBytes) + " is also on the VMs' disks, which counts once `ferry storage --spare` is stated"
 	}
 	if p.GetStoppedDiskBytes() > 0 {
 		line += fmt.Sprintf("; then up to %s of stopped VMs' disks in about %s", size(p.StoppedDiskBytes), span(p.StoppedDiskTime))

@@ -14,6 +14,11 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+const (
+	partsNamed  = 4                // in one wave of a dry run
+	usualReboot = 10 * time.Minute // with its command; a guess, for comparing orders
+)
+
 // rackMarks draws a rack in each stage.
 var rackMarks = map[string]string{
 	ferryv1.RackWaiting: "·", ferryv1.RackDraining: "░", ferryv1.RackSafe: "▒", ferryv1.RackRunning: "▒", ferryv1.RackReturning: "▓",
@@ -26,6 +31,7 @@ func Rollout(w io.Writer, r *ferryv1.Rollout) {
 	case ferryv1.Refused:
 		fmt.Fprintln(w, "refused: the rollout would not work, and nothing was changed")
 		listBlockers(w, r.Blockers)
+		otherOrder(w, r)
 		return
 	case ferryv1.Planned:
 		rolloutPlan(w, r)
@@ -37,6 +43,9 @@ func Rollout(w io.Writer, r *ferryv1.Rollout) {
 	}
 	if r.Reason != "" {
 		fmt.Fprintln(w, " ", r.Reason)
+	}
+	if r.NextWindow != nil {
+		fmt.Fprintln(w, " ", awaitsWindow(r))
 	}
 	if r.Over() {
 		rolloutProof(w, r)
@@ -51,9 +60,17 @@ func Rollout(w io.Writer, r *ferryv1.Rollout) {
 	rolloutAdvice(w, r)
 }
 
+// awaitsWindow is empty unless only the time holds the rollout up.
+func awaitsWindow(r *ferryv1.Rollout) string {
+	if r.NextWindow == nil {
+		return ""
+	}
+	return "it waits until " + Date(r.NextWindow)
+}
+
 func rolloutTally(r *ferryv1.Rollout) string {
 	moves, vms := r.Moves()
-	tally := fmt.Sprintf("%d of %s done, with %s for %s", len(r.RacksIn(ferryv1.RackDone)), Count(len(r.Racks), "rack"), Count(moves, "move"), Count(vms, "VM"))
+	tally := fmt.Sprintf("%d of %s done, with %s for %s", len(r.RacksIn(ferryv1.RackDone)), countUnits(r, len(r.Racks)), Count(moves, "move"), Count(vms, "VM"))
 	switch {
 	case r.Over():
 		return tally + ", in " + Time(r.Ended.AsTime().Sub(r.Started.AsTime())) + "; it ended at " + Date(r.Ended)
@@ -143,18 +160,31 @@ func rolloutPlan(w io.Writer, r *ferryv1.Rollout) {
 	}
 	blocked := waves[0]
 	delete(waves, 0)
-	fmt.Fprintf(w, "dry run: a rollout of %s would take %s; nothing was changed\n", Count(len(r.Racks)-len(blocked), "rack"), Count(len(waves), "wave"))
+	fmt.Fprintf(w, "dry run: a rollout of %s would take %s; nothing was changed\n", countUnits(r, len(r.Racks)-len(blocked)), Count(len(waves), "wave"))
 	t := newTable(w, "  WAVE", "VMS", "DRAIN", "RACKS")
 	for wave, racks := range fleet.InOrder(waves) {
 		vms, slowest := int32(0), time.Duration(0)
 		for _, rack := range racks {
 			vms, slowest = vms+rack.Vms, max(slowest, rack.Estimate.AsDuration())
 		}
-		t.row(fmt.Sprint("  ", wave), vms, Time(slowest), strings.Join(each(racks, (*ferryv1.RolloutRack).GetName), " "))
+		names := strings.Join(each(racks, (*ferryv1.RolloutRack).GetName), " ")
+		if r.Order.Stripe > 0 && len(racks) > partsNamed {
+			names = fmt.Sprintf("%s and %d more", racks[0].Name, len(racks)-1)
+		}
+		t.row(fmt.Sprint("  ", wave), vms, Time(slowest), names)
 	}
 	t.Flush()
-	spare := max(r.Order.Deadline.AsDuration()-r.Estimate.AsDuration(), 0) / time.Duration(max(len(waves), 1))
-	fmt.Fprintf(w, "  the drains take about %s; the deadline of %s leaves each wave %s for its command and reboot\n", span(r.Estimate), span(r.Order.Deadline), Time(spare))
+	if order := r.Order; len(order.Windows) > 0 {
+		fmt.Fprintf(w, "  the drains take about %s, in the windows %s (%s) until %s\n", span(r.Estimate), strings.Join(order.Windows, ", "), order.TimeZone, Date(r.Due))
+		fmt.Fprintf(w, "  until a rack has shown how long its command and reboot take, the last %s of a window are kept for those\n", span(order.ReturnWithin))
+	} else {
+		spare := max(order.Deadline.AsDuration()-r.Estimate.AsDuration(), 0) / time.Duration(max(len(waves), 1))
+		fmt.Fprintf(w, "  the drains take about %s; the deadline of %s leaves each wave %s for its command and reboot\n", span(r.Estimate), span(order.Deadline), Time(spare))
+	}
+	otherOrder(w, r)
+	if r.Opens != nil {
+		fmt.Fprintf(w, "  nothing would begin before %s\n", Date(r.Opens))
+	}
 	restarts(w, r, "would RESTART")
 	for _, rack := range r.Racks {
 		for _, h := range rack.Hosts {
@@ -169,6 +199,37 @@ func rolloutPlan(w io.Writer, r *ferryv1.Rollout) {
 	listBlockers(w, r.Blockers)
 }
 
+// countUnits counts what a rollout closes one by one.
+func countUnits(r *ferryv1.Rollout, n int) string {
+	if r.Order.Stripe > 0 {
+		return Count(n, "part") + " of racks"
+	}
+	return Count(n, "rack")
+}
+
+// otherOrder says whether stripes or whole racks are faster.
+func otherOrder(w io.Writer, r *ferryv1.Rollout) {
+	other := r.OtherOrder
+	if other == nil {
+		return
+	}
+	flags := fmt.Sprintf("whole racks, with --at-once %d,", other.AtOnce)
+	if other.Stripe > 0 {
+		flags = fmt.Sprintf("stripes, with --stripe %d --at-once %d,", other.Stripe, other.AtOnce)
+	}
+	fmt.Fprintf(w, "  %s would take %s, and their drains about %s\n", flags, Count(int(other.Waves), "wave"), span(other.Estimate))
+	if r.Stage == ferryv1.Refused {
+		return
+	}
+	own := r.Estimate.AsDuration() + time.Duration(r.Waves())*usualReboot
+	others := other.Estimate.AsDuration() + time.Duration(other.Waves)*usualReboot
+	faster := "whole racks"
+	if (own <= others) == (r.Order.Stripe > 0) {
+		faster = "stripes"
+	}
+	fmt.Fprintf(w, "  %s are faster: with reboots of %s, about %s against %s\n", faster, Time(usualReboot), Time(min(own, others)), Time(max(own, others)))
+}
+
 // listBlockers spells out every blocker.
 func listBlockers(w io.Writer, blockers []*ferryv1.Blocker) {
 	for i, b := range blockers {
@@ -177,6 +238,7 @@ func listBlockers(w io.Writer, blockers []*ferryv1.Blocker) {
 			fmt.Fprintln(w, "    try:", b.Cure)
 		}
 	}
+	allowCommands(w, blockers)
 }
 
 // A RolloutMeter writes a line whenever a rollout or one of its racks reaches another stage.
@@ -197,7 +259,7 @@ func (m *RolloutMeter) Update(r *ferryv1.Rollout) {
 		}
 	}
 	if !r.Over() {
-		tell("", strings.TrimSuffix(fmt.Sprintf("rollout %s is %s: %s", r.Order.Id, r.Stage, r.Reason), ": "))
+		tell("", strings.TrimSuffix(fmt.Sprintf("rollout %s is %s: %s", r.Order.Id, r.Stage, cmp.Or(r.Reason, awaitsWindow(r))), ": "))
 	}
 	for _, rack := range r.Racks {
 		if rack.Stage != ferryv1.RackWaiting || rack.Reason != "" {

@@ -138,7 +138,7 @@ func (w Wishes) attachmentOf(card *agentv1.DomainInterface) (a fleet.Attachment,
 func Attach(spec fleet.Spec, joined []fleet.Attachment, domain *agentv1.Domain) (fleet.Spec, error) {
 	if len(joined) == 0 {
 		digest := sha256.Sum256([]byte(domain.Uuid))
-		joined = []fleet.Attachment{{NIC: fleet.NIC{MAC: fleet.MAC(digest[:])}}}
+		joined = []fleet.Attachment{{Tenant: domain.Tenant, NIC: fleet.NIC{MAC: fleet.MAC(digest[:])}}} // which then only says whose it is
 	}
 	spec.Tenant = joined[0].Tenant
 	spec.NIC = joined[0].NIC

@@ -1,5 +1,5 @@
 // Package backup keeps, on a controller's own disk, what the controller needs if the store loses
-// writes: the last checkpoint, the fleet's version, the networks, the deletions that some host has
+// writes: the last checkpoint, the fleet's version, the networks, the operator's lists, the deletions that some host has
 // yet to hear of, and a register of the VMs' records. Every controller keeps its backup up to date,
 // whether or not it leads.
 //
@@ -37,6 +37,10 @@ type memory struct {
 	Absences []Absence             `json:"absences,omitempty"`
 	Version  ledger.Version        `json:"version,omitzero"`
 	Labels   labelBook             `json:"labels,omitzero"`
+	Allowed  ledger.Allowed        `json:"allowed,omitzero"`
+
+	VMHolds list[fleet.VMHold] `json:"vm_holds,omitzero"`
+	Fences  list[fleet.Fence]  `json:"fences,omitzero"`
 }
 
 // updateInterval is how far a standby's disk may lag behind the ledger. It is a guess.
@@ -201,16 +205,26 @@ func (b *Backup) update(ctx context.Context, edit func(*recovery.State)) (recove
 	if err != nil {
 		return recovery.State{}, nil, err
 	}
-	hosts, current := b.fleet.ExpectHosts(incarnation, state.Edition, state.Missing)
+	hosts, current := b.fleet.History.ExpectHosts(incarnation, state.Edition, state.Missing)
 	if !current {
 		return recovery.State{}, nil, ledger.ErrDeposed
 	}
-	b.fleet.NoteRecovery(state)
+	b.fleet.History.NoteRecovery(state)
 	labels, err := b.labelsAt(ctx, state)
 	if err != nil {
 		return recovery.State{}, nil, err
 	}
 	b.fleet.SetLabels(labels.Hosts)
+	allowed, err := b.allowedAt(ctx, state)
+	if err != nil {
+		return recovery.State{}, nil, err
+	}
+	holds, errHolds := listAt(ctx, b, state, vmHoldsKey, b.memory.VMHolds)
+	fences, errFences := listAt(ctx, b, state, fencesKey, b.memory.Fences)
+	if err := cmp.Or(errHolds, errFences); err != nil {
+		return recovery.State{}, nil, err
+	}
+	b.fleet.SetVMHolds(holds.Entries)
 	networks, absences, err := b.recordsAt(ctx, state)
 	if err != nil {
 		return recovery.State{}, nil, err
@@ -219,7 +233,7 @@ func (b *Backup) update(ctx context.Context, edit func(*recovery.State)) (recove
 	if err != nil {
 		return recovery.State{}, nil, err
 	}
-	b.remember(memory{incarnation, state.Checkpoint(hosts), state.Controllers, networks, absences, version, labels})
+	b.remember(memory{incarnation, state.Checkpoint(hosts), state.Controllers, networks, absences, version, labels, allowed, holds, fences})
 	return state, hosts, nil
 }
 
@@ -260,6 +274,9 @@ func (b *Backup) putBackHosts(ctx context.Context, state recovery.State, later r
 		err := b.ledger.UpdateHosts(ctx, []string{known.Name}, func(h *fleet.Host) {
 			h.Rack, h.Uplink, h.Pod, h.PodUplink = known.Rack, known.Uplink, known.Pod, known.PodUplink
 			h.Memory, h.Link = max(h.Memory, known.Memory), max(h.Link, known.Link)
+			if known.MoveNetwork.Link > h.MoveNetwork.Link {
+				h.MoveNetwork = known.MoveNetwork
+			}
 		})
 		if err = cmp.Or(err, b.fleet.Sync(ctx)); err != nil {
 			return err
@@ -320,7 +337,7 @@ func (b *Backup) catchUp(ctx context.Context, state *recovery.State, incarnation
 	}
 	b.strikeOutRecorded(state)
 	state.Controllers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.Controllers, b.memory.Controllers, []string{b.self}))))
-	if own, recalls := b.fleet.Recollect(incarnation, state.Recalled); recalls {
+	if own, recalls := b.fleet.History.Recollect(incarnation, state.Recalled); recalls {
 		if state.Recalled == nil {
 			state.Recalled = map[string]recovery.Recollection{}
 		}
@@ -335,7 +352,7 @@ func (b *Backup) isRecorded(name string) bool {
 }
 
 func (b *Backup) strikeOutRecorded(state *recovery.State) {
-	state.Missing = slices.DeleteFunc(state.Missing, func(h fleet.Host) bool { return b.fleet.IsRecordedAt(state.Incarnation, h.Name, h.Addr) })
+	state.Missing = slices.DeleteFunc(state.Missing, func(h fleet.Host) bool { return b.fleet.History.IsRecordedAt(state.Incarnation, h.Name, h.Addr) })
 }
 
 // remember replaces the memory, and saves it to the disk. It only logs a failure to save, or else a

@@ -49,8 +49,7 @@ func parseLabels(document []byte) labelBook {
 
 // labelsAt returns the labels to remember with a state. It puts back those that a wipe or a restore has undone.
 func (b *Backup) labelsAt(ctx context.Context, state recovery.State) (book labelBook, err error) {
-	othersMayPutBack := state.Forgot
-	if b.recordsRead && state.Count == b.memory.Count && state.Incarnation == b.memory.Incarnation && !othersMayPutBack {
+	if b.remembersAllOf(state) {
 		return b.memory.Labels, nil
 	}
 	err = b.ledger.UpdateDocumentUnder(ctx, state.Incarnation, labelsKey, func(old []byte) ([]byte, error) {

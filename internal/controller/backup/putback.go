@@ -150,7 +150,7 @@ func (b *Backup) reconcile(ctx context.Context, state recovery.State) (_ recover
 	if err := b.fleet.Sync(ctx); err != nil {
 		return recovery.Verdict{}, 0, err
 	}
-	e := b.fleet.Evidence()
+	e := b.fleet.History.Evidence()
 	e.State, e.Backup, e.Tombstones = state, kept, map[location.Key]string{}
 	tombstones, err := b.ledger.Tombstones(ctx) // after the records, so that no deletion is missed
 	if err != nil {

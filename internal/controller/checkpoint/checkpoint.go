@@ -92,7 +92,7 @@ func (t *Taker) Cover(ctx context.Context) error {
 	return t.Take(ctx, nil)
 }
 
-func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.Placements() }
+func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.History.Placements() }
 
 // NotePermit records a job's permit in the State, and waits until a checkpoint covers the permit's
 // serial and its planned move. It must succeed before the permit goes to the ledger or to a host.
@@ -125,7 +125,7 @@ func (t *Taker) take(requests []request) error {
 		return nil // only Cover has asked, and the last checkpoint has served it
 	}
 	ctx := t.term
-	if !t.fleet.Recovery().Heard { // a new edition would hide a lost one
+	if !t.fleet.History.Recovery().Heard { // a new edition would hide a lost one
 		if err := t.HearHeralds(ctx); err != nil {
 			return err
 		}
@@ -133,11 +133,11 @@ func (t *Taker) take(requests []request) error {
 	if err := t.storePlans(ctx); err != nil {
 		return err
 	}
-	placements := t.fleet.Placements()
+	placements := t.fleet.History.Placements()
 	state, err := t.backup.Update(ctx, func(s *recovery.State) {
 		all(edits)(s)
 		s.NoteMoves(t.fleet.VM)
-		s.Reserve(max(time.Now().UnixMicro(), s.ReservedBefore+1, t.fleet.NextSerial()))
+		s.Reserve(max(time.Now().UnixMicro(), s.ReservedBefore+1, t.fleet.Permits.NextSerial()))
 		s.BeginEdition()
 	})
 	if err != nil {
@@ -156,13 +156,13 @@ func (t *Taker) take(requests []request) error {
 // yet. Until the heralds have been heard, it only updates the State and begins no edition: enough
 // new editions would hide an edition that the store has lost.
 func (t *Taker) keepCovering() {
-	for counted := t.fleet.Placements(); wait.For(t.term, watchInterval); {
-		placements := t.fleet.Placements()
+	for counted := t.fleet.History.Placements(); wait.For(t.term, watchInterval); {
+		placements := t.fleet.History.Placements()
 		if placements == counted || t.isCovered() {
 			continue
 		}
 		var err error
-		if t.fleet.Recovery().Heard {
+		if t.fleet.History.Recovery().Heard {
 			err = t.Cover(t.term)
 		} else {
 			_, err = t.backup.Update(t.term, func(s *recovery.State) { s.NoteMoves(t.fleet.VM) })

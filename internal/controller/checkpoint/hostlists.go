@@ -33,7 +33,7 @@ func (t *Taker) ReadLists(ctx context.Context) (recovery.State, error) {
 		return current, err
 	}
 	if current.Edition.Number == 0 { // only the hosts can tell a first installation from the loss of every disk
-		t.fleet.AskUnasked(ctx)
+		t.fleet.Poller.AskUnasked(ctx)
 	}
 	for _, h := range t.UnreadLists(current) {
 		if _, stalled := t.stalled.Load(h.Name); !stalled {
@@ -145,7 +145,7 @@ func (t *Taker) giveHostList(ctx context.Context, host string, list *agentv1.Hos
 		slog.Debug("a host has not taken the list of hosts", "host", host, "error", err)
 		return
 	}
-	t.fleet.Ask(ctx, host)
+	t.fleet.Poller.Ask(ctx, host)
 }
 
 // publishHostList returns the list that the hosts should have, and the answering hosts that lack
@@ -231,7 +231,7 @@ func spreadOut(hosts *inventory.Inventory, eligible func(*inventory.Host) bool) 
 
 func (t *Taker) askHeraldsNotYetAsked(ctx context.Context) {
 	unasked := slices.DeleteFunc(heralds(t.fleet), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
-	t.fleet.Ask(ctx, inventory.Names(unasked)...)
+	t.fleet.Poller.Ask(ctx, inventory.Names(unasked)...)
 }
 
 // UnheardHeralds names the silent heralds if more than half of the heralds are silent, because

@@ -158,18 +158,18 @@ func (t *Taker) InheritPlans(number int64) error {
 		_ = json.Unmarshal(document.Value, &plan) // a damaged plan names no move, and is dropped
 		inherited[document.Key] = plan
 	}
-	t.fleet.InheritPlans(inherited)
+	t.fleet.Permits.InheritPlans(inherited)
 	return err
 }
 
 // keepPlans drops the plans that no longer matter, and keeps serials reserved for the others.
 func (t *Taker) keepPlans() {
 	for wait.For(t.term, planInterval) {
-		if t.withdrawPlans() && t.fleet.Recovery().Heard && time.Until(time.UnixMicro(t.reserved.Load())) < renewReserveAt {
+		if t.withdrawPlans() && t.fleet.History.Recovery().Heard && time.Until(time.UnixMicro(t.reserved.Load())) < renewReserveAt {
 			t.checkpoints.Add(request{isPlan: true})
 		}
 		var spent []ledger.Document
-		for _, key := range t.fleet.TakeSpentPlans() {
+		for _, key := range t.fleet.Permits.TakeSpentPlans() {
 			spent = append(spent, ledger.Document{Key: key})
 		}
 		if err := errors.Join(t.storePlans(t.term), t.ledger.PutAllDocuments(t.term, spent)); err != nil {

@@ -48,6 +48,8 @@ type Tracker struct {
 	fleet      *inventory.Inventory
 
 	noneLastTime atomic.Bool
+	rounds       rounds
+	probing      atomic.Int32 // how many checks are
 
 	mu        sync.Mutex
 	confirmed map[netip.Addr]confirmation
@@ -99,15 +101,21 @@ func (t *Tracker) ask(ctx context.Context, routes []location.Route, hosts []inve
 	return lagging
 }
 
-// Refresh asks whether each endpoint has the routes of all moved VMs, and remembers the answers. It
-// returns the endpoints that lag, except those that are declared down.
-func (t *Tracker) Refresh(ctx context.Context) (asked int, lagging []inventory.Host) {
-	departures := t.fleet.Departures() // first, so that the routes are no older
+// Refresh asks whether each endpoint has the routes of all moved VMs, and remembers the answers.
+func (t *Tracker) Refresh(ctx context.Context) {
+	_, _ = t.rounds.next(ctx, t.play) // fails only with ctx
+}
+
+// play finds the endpoints that lag, except those that are declared down.
+func (t *Tracker) play(ctx context.Context, r *round) {
+	departures := t.fleet.Routes.Departures() // first, so that the routes are no older
 	hosts := t.fleet.Hosts("")
 	endpoints := slices.DeleteFunc(slices.Clone(hosts), inventory.Host.IsOff)
 	defer t.vouchMeanwhile(ctx)()
 	behind := map[string]bool{}
-	for _, name := range t.ask(ctx, t.fleet.MovedRoutes(), endpoints) {
+	moved := t.fleet.Routes.MovedRoutes()
+	r.asked, r.moved = len(endpoints), sync.OnceValue(func() map[uint32][]location.Route { return groupByVNI(moved) })
+	for _, name := range t.ask(ctx, moved, endpoints) {
 		behind[name] = true
 	}
 	for _, h := range hosts {
@@ -115,13 +123,12 @@ func (t *Tracker) Refresh(ctx context.Context) (asked int, lagging []inventory.H
 		case h.IsOff():
 			behind[h.Name] = true
 		case behind[h.Name]:
-			lagging = append(lagging, h)
+			r.lagging = append(r.lagging, h)
 		default:
 			t.remember(h, departures)
 		}
 	}
-	t.fleet.SetBehind(behind)
-	return len(endpoints), lagging
+	t.fleet.Routes.SetBehind(behind)
 }
 
 func (t *Tracker) remember(h inventory.Host, departures uint64) {
@@ -152,6 +159,7 @@ type Result struct {
 type check struct {
 	*Tracker
 	Result
+	round *round
 	place string
 	hosts []inventory.Host // of the place
 }
@@ -170,10 +178,11 @@ func (c *check) passOver(h inventory.Host, reason string) {
 // Check says which endpoints keep a place from being powered off. The inventory must already show
 // every VM that has left it.
 func (t *Tracker) Check(ctx context.Context, place string) (Result, error) {
-	asked, lagging := t.Refresh(ctx)
-	if len(lagging) == 0 {
-		return Result{}, nil
+	round, err := t.rounds.next(ctx, t.play)
+	if err != nil || len(round.lagging) == 0 {
+		return Result{}, err
 	}
+	asked, lagging := round.asked, round.lagging
 	if asked > 1 && len(lagging) == asked { // no one endpoint is at fault, and declaring them down would only hide the cause
 		return Result{Blockers: t.whyNoneConfirms(ctx, place, asked)}, nil
 	}
@@ -181,17 +190,18 @@ func (t *Tracker) Check(ctx context.Context, place string) (Result, error) {
 	if err := t.fleet.Sync(ctx); err != nil {
 		return Result{}, err
 	}
-	c := &check{Tracker: t, place: place, hosts: t.fleet.Hosts(place)}
-	departed := t.fleet.DeparturesFrom(c.hosts)
+	c := &check{Tracker: t, round: round, place: place, hosts: t.fleet.Hosts(place)}
+	departed := t.fleet.Routes.DeparturesFrom(c.hosts)
+	tenants := slices.Collect(maps.Keys(departed)) // any order
 	var answering, unheard []inventory.Host
 	for _, h := range lagging {
 		confirmed, silence := t.recall(h)
 		missed := func(vni uint32) bool { return departed[vni] > confirmed }
 		switch {
-		case !slices.ContainsFunc(slices.Collect(maps.Keys(departed)), missed): // any order
+		case !slices.ContainsFunc(tenants, missed):
 		case !h.HasAgent(): // Ferry does not know its VMs, and its firewall may drop probes
 			c.block(h, "", fmt.Sprintf("repair the sessions of %s with the reflectors; or if it is powered off, ferry host down %[1]s", h.Name))
-		case t.knowsVMsOf(h) && !slices.ContainsFunc(t.fleet.TenantsOn(h.Name), missed):
+		case t.knowsVMsOf(h) && !slices.ContainsFunc(t.fleet.Routes.TenantsOn(h.Name), missed):
 			c.passOver(h, "no VM there shares a network with one that has left "+place)
 		case !h.Report.Silent() && len(answering) < maxFed:
 			answering = append(answering, h)
@@ -208,18 +218,18 @@ func (t *Tracker) Check(ctx context.Context, place string) (Result, error) {
 
 // knowsVMsOf reports whether the ledger shows every VM that the host may run.
 func (t *Tracker) knowsVMsOf(h inventory.Host) bool {
-	return h.Vouched || !t.fleet.StoreHasEverForgotten()
+	return h.Vouched || !t.fleet.History.StoreHasEverForgotten()
 }
 
 // feed sends routes directly to hosts that answer the controller but not the reflectors. Each host
 // gets the routes of its own tenants. A host that cannot be fed blocks the check.
 func (c *check) feed(ctx context.Context, hosts []inventory.Host) {
-	departures := c.fleet.Departures()
+	departures := c.fleet.Routes.Departures()
 	errs := make([]error, len(hosts))
 	var calls sync.WaitGroup
 	for i, h := range hosts {
 		calls.Go(func() { errs[i] = routefeed.CatchUp(ctx, c.fleet, h.Name) })
-		calls.Go(func() { c.fleet.Ask(ctx, h.Name) }) // if it has just fallen silent, that counts from now
+		calls.Go(func() { c.fleet.Poller.Ask(ctx, h.Name) }) // if it has just fallen silent, that counts from now
 	}
 	calls.Wait()
 	for i, h := range hosts {

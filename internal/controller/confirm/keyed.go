@@ -29,7 +29,7 @@ func (t *Tracker) KeepListingKeyedHosts(ctx context.Context, store *ledger.Clien
 	for err != nil && wait.For(ctx, watchInterval) {
 		stored, err = store.Document(ctx, keyedDocument)
 	}
-	listed, keyed, own := map[string]string{}, map[string]string{}, issuerOf(t.fleet.PushKey)
+	listed, keyed, own := map[string]string{}, map[string]string{}, issuerOf(t.fleet.Poller.PushKey)
 	_ = json.Unmarshal(stored, &listed) // there may be none
 	t.mu.Lock()
 	maps.Copy(keyed, t.keyed) // a restore may have lost some
@@ -68,14 +68,14 @@ func (t *Tracker) keysOf(h inventory.Host) []push.Key {
 		if !h.Report.TakesPushes {
 			return nil
 		}
-		issuer = issuerOf(t.fleet.PushKey)
+		issuer = issuerOf(t.fleet.Poller.PushKey)
 	}
-	if issuer == issuerOf(t.fleet.PushKey) {
-		return []push.Key{t.fleet.PushKey(h.Name)}
+	if issuer == issuerOf(t.fleet.Poller.PushKey) {
+		return []push.Key{t.fleet.Poller.PushKey(h.Name)}
 	}
 	for _, keyOf := range t.FormerPushKeys {
 		if issuer == issuerOf(keyOf) {
-			return []push.Key{keyOf(h.Name), t.fleet.PushKey(h.Name)} // its last poll may have changed its key
+			return []push.Key{keyOf(h.Name), t.fleet.Poller.PushKey(h.Name)} // its last poll may have changed its key
 		}
 	}
 	return nil

@@ -31,14 +31,20 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 	if len(silent) == 0 {
 		return
 	}
-	outside := slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Named(c.place) })
+	checks := int(c.probing.Add(1))
+	defer c.probing.Add(-1)
+	outside := c.fleet.HostsWhere(func(h *inventory.Host) bool { return !h.Named(c.place) })
+	if len(outside) > 0 { // checks that run side by side use other probers
+		first := (checks - 1) * proberStride % len(outside)
+		outside = slices.Concat(outside[first:], outside[:first])
+	}
 	outsiders := pickProbers(outside, silent)
 	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() || c.IsDeadAndEmpty(h) }), outsiders...)
-	findings := c.probeFromEach(ctx, probers, silent, outsiders, max(triesPerCheck/max(len(probers)*len(silent), 1), fewestTries))
+	findings := c.probeFromEach(ctx, probers, silent, outsiders, max(triesPerCheck/max(checks*len(probers)*len(silent), 1), fewestTries))
 	for i, prober := range probers {
 		findings[i].inPlace = prober.Named(c.place)
 	}
-	pushes := c.tryPushes(ctx, silent, pickCarriers(outside, silent))
+	pushes := c.tryPushes(ctx, silent, pickCarriers(outside, silent), c.round.moved())
 	for i, h := range silent {
 		if doubt, cure := findDoubt(h.Name, c.place, findings); doubt != "" {
 			c.block(h, doubt, cure)
@@ -53,20 +59,25 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 }
 
 // pickProbers picks one answering host in each silent host's rack, and in a few other racks.
-func pickProbers(hosts, silent []inventory.Host) (picked []inventory.Host) {
+func pickProbers(hosts, silent []inventory.Host) []inventory.Host {
+	return pickHosts(hosts, silent, func(*inventory.Host) bool { return true })
+}
+
+func pickHosts(hosts, silent []inventory.Host, suits func(*inventory.Host) bool) (picked []inventory.Host) {
 	wanted, served, others := map[string]bool{}, map[string]bool{}, 0
 	for _, h := range silent {
 		wanted[h.Rack] = true
 	}
-	for _, h := range hosts {
-		if !h.Report.Answered() || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
+	for i := range hosts {
+		h := &hosts[i]
+		if !h.Report.Answered() || !suits(h) || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
 			continue
 		}
 		if !wanted[h.Rack] {
 			others++
 		}
 		served[h.Rack] = true
-		picked = append(picked, h)
+		picked = append(picked, *h)
 	}
 	return picked
 }

@@ -28,8 +28,8 @@ func (t *Tracker) KeepPushing(ctx context.Context) {
 	for round, rest := 0, pushInterval; wait.For(ctx, rest); round++ {
 		began := time.Now()
 		silent := slices.DeleteFunc(t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() && !h.IsOff() }), func(h inventory.Host) bool {
-			mayBePassedOver := t.fleet.IsBehind(h.Name) || time.Since(h.Report.Failing) > UnheardFor
-			return !mayBePassedOver || t.keysOf(h) == nil || t.knowsVMsOf(h) && len(t.fleet.TenantsOn(h.Name)) == 0
+			mayBePassedOver := t.fleet.Routes.IsBehind(h.Name) || time.Since(h.Report.Failing) > UnheardFor
+			return !mayBePassedOver || t.keysOf(h) == nil || t.knowsVMsOf(h) && len(t.fleet.Routes.TenantsOn(h.Name)) == 0
 		})
 		if len(silent) > 0 {
 			carriers := pickCarriers(t.fleet.Hosts(""), silent)
@@ -44,19 +44,21 @@ func (t *Tracker) KeepPushing(ctx context.Context) {
 
 // pickCarriers leaves out the hosts whose kernels have no key, and so may be unable to carry routes.
 func pickCarriers(hosts, silent []inventory.Host) []inventory.Host {
-	return pickProbers(slices.DeleteFunc(slices.Clone(hosts), func(h inventory.Host) bool { return !h.Report.TakesPushes }), silent)
+	return pickHosts(hosts, silent, func(h *inventory.Host) bool { return h.Report.TakesPushes })
 }
 
 // tryPushes says, for each silent host, why KeepPushing could not bring it up to date, if it could not.
-func (t *Tracker) tryPushes(ctx context.Context, silent, carriers []inventory.Host) []error {
+func (t *Tracker) tryPushes(ctx context.Context, silent, carriers []inventory.Host, moved map[uint32][]location.Route) []error {
 	isSilent := map[netip.Addr]bool{}
 	for _, h := range t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() }) {
 		isSilent[h.Addr] = true
 	}
-	return t.pushToEach(ctx, silent, carriers, slices.DeleteFunc(t.fleet.MovedRoutes(), func(r location.Route) bool { return isSilent[r.Host] }))
+	return t.pushToEach(ctx, silent, carriers, func(vni uint32) []location.Route {
+		return slices.DeleteFunc(slices.Clone(moved[vni]), func(r location.Route) bool { return isSilent[r.Host] })
+	})
 }
 
-func (t *Tracker) pushToEach(ctx context.Context, silent, carriers []inventory.Host, required []location.Route) []error {
+func (t *Tracker) pushToEach(ctx context.Context, silent, carriers []inventory.Host, required func(vni uint32) []location.Route) []error {
 	errs := make([]error, len(silent))
 	var pushes errgroup.Group
 	pushes.SetLimit(pushesAtOnce)
@@ -70,24 +72,19 @@ func (t *Tracker) pushToEach(ctx context.Context, silent, carriers []inventory.H
 	return errs
 }
 
-// pushTo sends a host its tenants' routes, by the first carrier that takes them. It fails if one of the
-// required routes is of those tenants, and cannot be sent.
-func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inventory.Host, required []location.Route) error {
+// pushTo sends a host its tenants' routes, by the first carrier that takes them. It fails if a route that is
+// required of one of those tenants cannot be sent. required may be nil.
+func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inventory.Host, required func(vni uint32) []location.Route) error {
 	keys := t.keysOf(h)
 	if keys == nil {
 		return errors.New("its kernel is not known to take routes without its agent")
 	}
 	tenants := t.possibleTenantsOn(h)
-	routes, _ := t.fleet.RoutesOf(tenants, time.Time{})
-	known := map[location.Key]bool{}
-	for _, r := range routes {
-		known[r.Key] = true
-	}
-	if slices.ContainsFunc(required, func(r location.Route) bool { return !known[r.Key] && slices.Contains(tenants, r.VNI) }) {
+	if required != nil && !t.knowsRoutes(tenants, required) {
 		return errors.New("the ledger cannot yet say where some VMs run")
 	}
 	// A route that is out of date does no harm, since the kernel takes it only in place of an older one.
-	routes = slices.DeleteFunc(t.fleet.LastRoutesOf(tenants), func(r location.Route) bool { return r.Sequence == 1 })
+	routes := slices.DeleteFunc(t.fleet.Routes.LastRoutesOf(tenants), func(r location.Route) bool { return r.Sequence == 1 })
 	var payloads [][]byte
 	for _, key := range keys {
 		payloads = append(payloads, push.Encode(key, routes)...)
@@ -102,12 +99,23 @@ func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inven
 	return err
 }
 
+func (t *Tracker) knowsRoutes(tenants []uint32, required func(vni uint32) []location.Route) bool {
+	routes, _ := t.fleet.Routes.RoutesOf(tenants, time.Time{})
+	known := map[location.Key]bool{}
+	for _, r := range routes {
+		known[r.Key] = true
+	}
+	return !slices.ContainsFunc(tenants, func(vni uint32) bool {
+		return slices.ContainsFunc(required(vni), func(r location.Route) bool { return !known[r.Key] })
+	})
+}
+
 // possibleTenantsOn returns every tenant that has a moved VM, if the ledger may lack some VMs of the host.
 func (t *Tracker) possibleTenantsOn(h inventory.Host) (vnis []uint32) {
 	if t.knowsVMsOf(h) {
-		return t.fleet.TenantsOn(h.Name)
+		return t.fleet.Routes.TenantsOn(h.Name)
 	}
-	for _, r := range t.fleet.MovedRoutes() {
+	for _, r := range t.fleet.Routes.MovedRoutes() {
 		vnis = append(vnis, r.VNI)
 	}
 	slices.Sort(vnis)

@@ -15,6 +15,9 @@ const (
 	// twice what they are promised to need.
 	roundTimeout = time.Second
 
+	// roundsAtOnce lets a check begin its round at once beside one other. Further checks share the next.
+	roundsAtOnce = 2
+
 	// watchInterval is how often Watch looks for silent hosts while it has none. It is a guess.
 	watchInterval = time.Second
 
@@ -24,11 +27,14 @@ const (
 	// maxProbed is how many silent hosts one check probes: 25 racks, and 16,000 sockets on each prober.
 	maxProbed = 1000
 
-	// The probers of one check share triesPerCheck connections, but each prober tries each silent
+	// The probers of all checks under way share triesPerCheck connections, but each prober tries each silent
 	// host at least fewestTries times. At 16 tries each, checking a rack beside a dead rack would
 	// open 28,000 sockets. Watch makes the full number of tries.
 	triesPerCheck = 4000
 	fewestTries   = 2
+
+	// proberStride is how many hosts apart the checks that run side by side look for their probers.
+	proberStride = 41
 
 	// otherRacksProbing is how many racks lend a prober, besides the silent hosts' own. It is a guess.
 	otherRacksProbing = 3

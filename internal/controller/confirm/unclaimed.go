@@ -17,7 +17,7 @@ import (
 func (t *Tracker) vouchMeanwhile(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var call sync.WaitGroup
-	if u := t.fleet.UnclaimedMovedRoutes(); u.IntactUnder != "" && len(u.Routes) > 0 {
+	if u := t.fleet.Routes.UnclaimedMovedRoutes(); u.IntactUnder != "" && len(u.Routes) > 0 {
 		call.Go(func() { t.reflectors.Vouch(ctx, u.IntactUnder, u.Routes) })
 	}
 	return func() {
@@ -28,7 +28,7 @@ func (t *Tracker) vouchMeanwhile(ctx context.Context) (stop func()) {
 
 // whyNoneConfirms blames the hosts of unclaimed routes if the reflectors serve, and otherwise the reflectors.
 func (t *Tracker) whyNoneConfirms(ctx context.Context, place string, asked int) (blockers []*ferryv1.Blocker) {
-	if hosts := t.fleet.UnclaimedMovedRoutes().Hosts; len(hosts) > 0 && t.someReflectorServes(ctx) {
+	if hosts := t.fleet.Routes.UnclaimedMovedRoutes().Hosts; len(hosts) > 0 && t.someReflectorServes(ctx) {
 		for _, host := range hosts {
 			blockers = append(blockers, &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByRoutes, Subject: host, Cure: inventory.Revive(host),

@@ -19,7 +19,7 @@ func (t *Tracker) Watch(ctx context.Context) {
 		began := time.Now()
 		var silent []inventory.Host
 		for _, h := range t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() && !h.IsOff() }) {
-			if len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.TenantsOn(h.Name)) > 0 || t.mayHoldUpItsPlace(h)) {
+			if len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.Routes.TenantsOn(h.Name)) > 0 || t.mayHoldUpItsPlace(h)) {
 				silent = append(silent, h)
 			}
 		}

@@ -50,7 +50,7 @@ func (r *Deleter) deletionOf(entry ledger.Entry, unproven bool) deletion {
 		return d
 	}
 	d.Absence = backup.Absence{VM: vm.Name, Hosts: r.hostsAway(vm)}
-	if unproven && r.Fleet.StoreHasEverForgotten() {
+	if unproven && r.Fleet.History.StoreHasEverForgotten() {
 		for _, h := range r.Fleet.Hosts("") {
 			if h.HasAgent() && !h.Vouched { // even a fenced one keeps its disk
 				d.Absence.Hosts, d.Bury = append(d.Absence.Hosts, h.Name), true
@@ -59,7 +59,7 @@ func (r *Deleter) deletionOf(entry ledger.Entry, unproven bool) deletion {
 	}
 	serial := vm.Permit.Serial
 	if d.Bury {
-		serial = max(serial, r.Fleet.HighestSerial())
+		serial = max(serial, r.Fleet.Permits.HighestSerial())
 	}
 	for _, nic := range vm.Identities() {
 		d.Absence.Tombstones = append(d.Absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: serial})
@@ -161,7 +161,7 @@ func (r *Deleter) storeAsFinished(ctx context.Context, deletions []deletion) err
 	for _, d := range deletions {
 		perWrite = max(min(perWrite, ledger.MaxDocumentBytes/len(d.document().Value)), 1) // a spec can be large
 		switch {
-		case !r.Fleet.Recovery().Recovering():
+		case !r.Fleet.History.Recovery().Recovering():
 			documents = append(documents, ledger.Document{Key: d.document().Key})
 		case !d.Finished:
 			d.Finished = true

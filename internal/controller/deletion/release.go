@@ -32,7 +32,7 @@ func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequ
 			return r.StillMoving(vm.VM)
 		case req.Release && vm.Rebooting && r.answers(vm.Host):
 			return outcome.Refusef("%s is being rebooted, and a release would leave it shut off\n  try: repeat this command once it runs again; or first run ferry vm stop %[1]s", name)
-		case req.Release && vm.Attached() && r.Fleet.HasRestarted(vm.VM):
+		case req.Release && vm.Attached() && r.Fleet.Domains.HasRestarted(vm.VM):
 			if err := r.checkReleaseAfterRestart(ctx, vm.VM); err != nil {
 				return err
 			}
@@ -58,7 +58,7 @@ func (r *Deleter) answers(name string) bool {
 // libvirtRuns reports whether a domain is more than a record, or the paused copy that an open move has left.
 func (r *Deleter) libvirtRuns(vm inventory.VM) bool {
 	hasEnded := slices.Contains([]string{ferryv1.InDoubt, ferryv1.Stopped, ferryv1.Lost}, vm.State)
-	return !hasEnded || !vm.Move.UnderWay() && r.Fleet.HasRestarted(vm.VM)
+	return !hasEnded || !vm.Move.UnderWay() && r.Fleet.Domains.HasRestarted(vm.VM)
 }
 
 // checkReleaseAfterRestart is for a domain that libvirt has started again, and Ferry has not taken back.

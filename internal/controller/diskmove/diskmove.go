@@ -20,11 +20,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/controller/jobs"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/disksurvey"
+	"github.com/tallowmere/ferry/internal/controller/preflight"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -32,8 +30,8 @@ import (
 // A Mover moves stopped VMs' local disks, and settles unfinished moves of disks. It is safe for
 // concurrent use.
 type Mover struct {
-	Fleet  *inventory.Inventory
-	Ledger *ledger.Client
+	preflight.Checker
+	Survey *disksurvey.Survey
 
 	// Give changes the record of a VM that does not run, so that it is stopped on another host.
 	Give func(ctx context.Context, vm fleet.VM, to string) error
@@ -41,10 +39,7 @@ type Mover struct {
 	// CheckIsOwn fails if the disk at a guest's path is on record as another VM's, as it does before a boot.
 	CheckIsOwn func(ctx context.Context, vm fleet.VM) error
 
-	census census
-	busy   sync.Map // by VM: the *work on its disks
-
-	heldBack sync.Map // by domain: the last refusal of CheckMayConfirm
+	busy sync.Map // by VM: the *work on its disks
 }
 
 // work is the one thing that this controller is doing to a VM's disks.
@@ -83,8 +78,8 @@ func (m *Mover) Hold(ctx context.Context, vm string, why error) (end func(), err
 	return end, err
 }
 
-// Reassign is a jobs.Reassigner. It moves the VM's disks if they are local, and then gives the VM to a host.
-func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+// Reassign moves the VM's disks if they are local, and then gives the VM to a host.
+func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms Terms) error {
 	if terms.DryRun {
 		_, err := m.mustMove(ctx, vm, to, true)
 		return err
@@ -102,122 +97,41 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms jobs
 	}
 	defer end()
 	switch must, err := m.mustMove(ctx, vm, to, false); {
-	case errors.Is(err, errUnsettled):
-		return cmp.Or(m.locate(ctx, vm), err)
+	case errors.Is(err, preflight.ErrUnsettled):
+		return cmp.Or(m.locate(ctx, vm), error(preflight.HostError{Host: vm.Host, Err: err}))
 	case err != nil || to == "":
 		return err
 	case !must:
 		return m.Give(ctx, vm, to)
 	}
-	if err := m.CheckIsNewest(ctx, vm, vm.Host); err != nil {
+	if err := m.Survey.CheckIsNewest(ctx, vm, vm.Host); err != nil {
 		return asMustStay(err)
 	}
 	return m.move(ctx, vm, to, terms)
 }
 
-var errUnsettled = errors.New("an earlier move of its disks has only just ended")
-
-// mustMove reports whether a host can take the VM only with a copy of its disks, and fails if it cannot take the VM at all.
-// It changes nothing. A dry run also learns what that host would say to the offer of the disks.
+// mustMove is MustMove, but also fails if a guest would take another VM's disk along.
 func (m *Mover) mustMove(ctx context.Context, vm fleet.VM, to string, dryRun bool) (bool, error) {
-	here, err := m.show(ctx, vm.Host, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true, DryRun: dryRun})
-	if err != nil {
-		return false, err
+	must, err := m.MustMove(ctx, vm, to, dryRun)
+	if must && vm.Guest.Disk != "" {
+		err = asMustStay(m.CheckIsOwn(ctx, vm))
 	}
-	switch label := here.GetLabel().Handover(); {
-	case label.State == handover.DiskDamaged:
-		return false, fmt.Errorf("%w: its disk is %v", jobs.ErrMustStay, label)
-	case label.State != "" && !label.MayBoot():
-		return false, errUnsettled
-	case vm.Hypervisor == fleet.Libvirt && !here.GetLocal() && here.GetObstacle() == "":
-		return false, jobs.ErrNoLocalDisks
-	case to == "":
-		return false, nil
-	case vm.Hypervisor == fleet.Libvirt && here.Obstacle != "":
-		return false, fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
-	case here.GetVisible() && !here.Local:
-		return false, nil
-	}
-	there, err := m.show(ctx, to, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true, DryRun: here.GetSet() != nil, Offered: here.GetSet()})
-	switch {
-	case err != nil, sharesDisk(here, there), there == nil && here == nil:
-		return false, err
-	case there == nil:
-		return false, fmt.Errorf("%w: %s is powered off", jobs.ErrUnfitHost, to)
-	case !here.GetLocal():
-		return false, fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
-	case here.Obstacle != "":
-		return false, fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
-	case here.Refusal != "":
-		return false, fmt.Errorf("%w: on %s, %s", jobs.ErrMustStay, vm.Host, here.Refusal)
-	case there.Refusal != "":
-		return false, fmt.Errorf("%w: on %s, %s", jobs.ErrUnfitHost, to, there.Refusal)
-	case vm.Guest.Disk != "":
-		return true, asMustStay(m.CheckIsOwn(ctx, vm))
-	}
-	return true, nil
+	return must, err
 }
 
-// asMustStay wraps jobs.ErrMustStay if the error is a refusal, and leaves out its advice.
+// asMustStay wraps preflight.ErrMustStay if the error is a refusal, and leaves out its advice.
 func asMustStay(err error) error {
 	if refused, is := errors.AsType[*connect.Error](err); is && refused.Code() == connect.CodeFailedPrecondition {
 		reason, _, _ := strings.Cut(refused.Message(), "\n")
-		return fmt.Errorf("%w: %s", jobs.ErrMustStay, reason)
+		return preflight.MustStay("%s", reason)
 	}
 	return err
-}
-
-// SizeToCopy is a jobs.DiskSizer. The size is zero only if nothing has to be copied.
-func (m *Mover) SizeToCopy(ctx context.Context, vm fleet.VM, to string) (job.DiskSize, error) {
-	if vm.DisksID() == "" {
-		return job.DiskSize{}, nil
-	}
-	here, err := m.inspect(ctx, vm, vm.Host)
-	if !here.GetLocal() {
-		return job.DiskSize{}, err
-	}
-	there, _ := m.inspect(ctx, vm, to) // a host that cannot say is offered the disks, and refuses them if need be
-	if sharesDisk(here, there) {
-		return job.DiskSize{}, nil
-	}
-	size := jobs.DiskSizeOf(here)
-	size.All = max(size.All, 1) // even an empty disk has to follow
-	return size, nil
-}
-
-// MustCopy reports whether the VM is known to have local disks that another host lacks.
-func (m *Mover) MustCopy(ctx context.Context, vm fleet.VM, to string) bool {
-	size, _ := m.SizeToCopy(ctx, vm, to) // a host that cannot say makes its own check at the boot
-	return size.All > 0
-}
-
-// sharesDisk reports whether the other host sees the owner's own disk. It is false if that host has
-// only an old copy at the disk's path, as after its drive was restored.
-func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
-	return other.GetVisible() && (!other.Local || other.Obstacle == "" && (owner.GetVisible() || other.UsedByOthers) && other.Label.Handover() == owner.GetLabel().Handover())
-}
-
-// inspect asks a host about the VM's disks. It returns nil if the host is powered off.
-func (m *Mover) inspect(ctx context.Context, vm fleet.VM, host string) (*agentv1.ShowDisksResponse, error) {
-	return m.show(ctx, host, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true})
-}
-
-func (m *Mover) show(ctx context.Context, host string, request *agentv1.ShowDisksRequest) (*agentv1.ShowDisksResponse, error) {
-	if m.isOff(host) {
-		return nil, nil
-	}
-	return call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, request)
-}
-
-func (m *Mover) isOff(name string) bool {
-	host, registered := m.Fleet.Host(name)
-	return !registered || host.Down && host.Report.Silent()
 }
 
 var errCopyFailed = errors.New("the copy of its disks failed")
 
 // move copies the VM's disks in as many turns as that takes, and then gives the VM to the host.
-func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms Terms) error {
 	defer terms.Turns.Leave()
 	for failures := 0; ; {
 		turn, rate, err := terms.Turns.Await(ctx)
@@ -225,13 +139,13 @@ func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms jobs.Ter
 			return err
 		}
 		err = m.attempt(turn, vm, to, rate, terms.Copying)
-		yielded := errors.Is(context.Cause(turn), jobs.ErrYield)
+		yielded := errors.Is(context.Cause(turn), ErrYield)
 		switch {
 		case err == nil, !yielded && !errors.Is(err, errCopyFailed):
 			return err
 		case !yielded:
 			if failures++; failures == attempts {
-				return fmt.Errorf("%w: %w", jobs.ErrUnfitHost, err)
+				return preflight.UnfitHost("%v", err)
 			}
 		}
 		if !wait.For(ctx, retryInterval) { // the hosts end their sessions meanwhile
@@ -253,16 +167,16 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	}
 	fingerprints, err := m.fingerprintsOf(ctx, vm)
 	if err != nil {
-		return asRefusal(err, jobs.ErrMustStay, vm.Host)
+		return asRefusal(err, preflight.ErrMustStay, vm.Host)
 	}
 	move, began := rand.Text(), time.Now()
-	offer, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.OfferDisks, &agentv1.OfferDisksRequest{Vm: vm.Name, Move: move, To: to})
+	offer, err := preflight.Call(ctx, m.Fleet, vm.Host, preflight.CallTimeout, agentv1.AgentServiceClient.OfferDisks, &agentv1.OfferDisksRequest{Vm: vm.Name, Move: move, To: to})
 	if err != nil {
-		return asRefusal(err, jobs.ErrMustStay, vm.Host)
+		return asRefusal(err, preflight.ErrMustStay, vm.Host)
 	}
-	_, err = call(ctx, m, to, callTimeout, agentv1.AgentServiceClient.AcceptDisks, &agentv1.AcceptDisksRequest{Vm: vm.Name, From: vm.Host, Label: offer.Label, Set: offer.Set, Fingerprints: fingerprints})
+	_, err = preflight.Call(ctx, m.Fleet, to, preflight.CallTimeout, agentv1.AgentServiceClient.AcceptDisks, &agentv1.AcceptDisksRequest{Vm: vm.Name, From: vm.Host, Label: offer.Label, Set: offer.Set, Fingerprints: fingerprints})
 	if err != nil {
-		return asRefusal(err, jobs.ErrUnfitHost, to)
+		return asRefusal(err, preflight.ErrUnfitHost, to)
 	}
 	if copying != nil {
 		copying(fleet.Bytes(offer.Size))
@@ -275,7 +189,7 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	err = cmp.Or(context.Cause(ctx), err)
 
 	// The labels must settle even if the job has ended.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), preflight.CallTimeout)
 	defer cancel()
 	d := disks{vm.Name, vm.DisksID()}
 	if err == nil {
@@ -291,7 +205,7 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	if err := m.settle(ctx, d, vm.Host); err != nil {
 		return err
 	}
-	m.Fleet.Ask(ctx, to) // for which the job is waiting
+	m.Fleet.Poller.Ask(ctx, to) // for which the job is waiting
 	if now, _ := m.Fleet.VM(vm.Name); now.Host != to {
 		return fmt.Errorf("the disks of %s were copied, but %s did not take the VM", vm.Name, to)
 	}
@@ -304,7 +218,7 @@ func (m *Mover) fingerprintsOf(ctx context.Context, vm fleet.VM) (fingerprints [
 	if vm.Guest.Disk == "" {
 		return nil, nil
 	}
-	found, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.InspectDisk, &agentv1.InspectDiskRequest{Vm: vm.Name, OnlyRead: true})
+	found, err := preflight.Call(ctx, m.Fleet, vm.Host, preflight.CallTimeout, agentv1.AgentServiceClient.InspectDisk, &agentv1.InspectDiskRequest{Vm: vm.Name, OnlyRead: true})
 	for _, layer := range found.GetLayers() {
 		fingerprints = append(fingerprints, layer.Fingerprint)
 	}
@@ -323,7 +237,7 @@ func (m *Mover) send(ctx context.Context, vm fleet.VM, move, to string, rate fle
 		}
 	}()
 	request := &agentv1.SendDisksRequest{Id: vm.DisksID(), Move: move, To: to, Rate: float64(rate)}
-	sent, err := call(ctx, m, vm.Host, fleet.Forever, agentv1.AgentServiceClient.SendDisks, request)
+	sent, err := preflight.Call(ctx, m.Fleet, vm.Host, fleet.Forever, agentv1.AgentServiceClient.SendDisks, request)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
@@ -339,7 +253,7 @@ func (m *Mover) checkPremises(vm fleet.VM, to string) error {
 	}
 	for _, name := range []string{vm.Host, to} {
 		if host, _ := m.Fleet.Host(name); host.Report.Silent() && time.Since(host.Report.Failing) > silenceLimit {
-			return fmt.Errorf("the agent of %s does not answer", name)
+			return preflight.HostError{Host: name, Err: fmt.Errorf("the agent of %s does not answer", name)}
 		}
 	}
 	destination, _ := m.Fleet.Host(to)
@@ -355,24 +269,7 @@ func (m *Mover) checkPremises(vm fleet.VM, to string) error {
 // asRefusal wraps kind if the error is a host's own refusal.
 func asRefusal(err, kind error, host string) error {
 	if refusal, is := errors.AsType[*connect.Error](err); is && connect.IsWireError(err) && refusal.Code() == connect.CodeFailedPrecondition {
-		return fmt.Errorf("%w: on %s, %s", kind, host, refusal.Message())
+		return preflight.Refusal{Kind: kind, Reason: "on " + host + ", " + refusal.Message()}
 	}
 	return err
-}
-
-func call[Request, Response any](
-	ctx context.Context, m *Mover, host string, limit time.Duration,
-	method func(agentv1.AgentServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
-) (*Response, error) {
-	agent, err := m.Fleet.Agent(host)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	answer, err := method(agent, ctx, connect.NewRequest(request))
-	if err != nil {
-		return nil, err
-	}
-	return answer.Msg, nil
 }

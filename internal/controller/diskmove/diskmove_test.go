@@ -12,8 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/disksurvey"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/preflight"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -59,7 +60,7 @@ func newRig(t *testing.T) *rig {
 	hosts := inventory.New(records, func(h fleet.Host) agentv1.AgentServiceClient { return labelAgent{rig: r, host: h.Name} })
 	go hosts.Run(t.Context())
 	must.Do(t, hosts.Sync(t.Context()))
-	r.Mover = &Mover{Fleet: hosts, Ledger: records, Give: func(ctx context.Context, vm fleet.VM, to string) error {
+	r.Mover = &Mover{Checker: preflight.Checker{Fleet: hosts}, Survey: disksurvey.New(hosts, records), Give: func(ctx context.Context, vm fleet.VM, to string) error {
 		entry, err := records.VM(ctx, vm.Name)
 		if err != nil {
 			return err
@@ -71,7 +72,7 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-// Await and Leave make the rig a jobs.Turns. The nth turn has a rate of n.
+// Await and Leave make the rig a Turns. The nth turn has a rate of n.
 func (r *rig) Await(ctx context.Context) (turn context.Context, rate fleet.Rate, _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -88,7 +89,7 @@ func (r *rig) Leave() {
 
 func (r *rig) yield(turn context.Context) error {
 	r.mu.Lock()
-	r.endTurn(jobs.ErrYield)
+	r.endTurn(ErrYield)
 	r.mu.Unlock()
 	<-turn.Done()
 	return turn.Err()
@@ -97,7 +98,7 @@ func (r *rig) yield(turn context.Context) error {
 func (r *rig) reassign(urgent bool) error {
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 	defer cancel()
-	return r.Reassign(ctx, r.vm, "to", jobs.Terms{Turns: r, Urgent: urgent})
+	return r.Reassign(ctx, r.vm, "to", Terms{Turns: r, Urgent: urgent})
 }
 
 // wantOwner checks that one host has the VM and its only live copy, and that the queue is empty.
@@ -204,7 +205,7 @@ func TestADestinationIsUnfitOnceItsCopiesKeepFailing(t *testing.T) {
 	r.send = func(context.Context, int, func() error) error {
 		return connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the drive is full"))
 	}
-	if err := r.reassign(false); !errors.Is(err, jobs.ErrUnfitHost) || len(r.rates) != attempts {
+	if err := r.reassign(false); !errors.Is(err, preflight.ErrUnfitHost) || len(r.rates) != attempts {
 		t.Errorf("after %d copies, the error is %v", len(r.rates), err)
 	}
 	r.wantOwner("from", "to")

@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"sync"
 
-	"connectrpc.com/connect"
-
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/disksurvey"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/preflight"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -22,7 +22,7 @@ import (
 type disks struct{ vm, id string }
 
 func (m *Mover) labelOn(ctx context.Context, d disks, host string) (handover.DiskLabel, error) {
-	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
+	shown, err := preflight.Call(ctx, m.Fleet, host, preflight.CallTimeout, agentv1.AgentServiceClient.ShowDisks, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
 	return shown.GetLabel().Handover(), err
 }
 
@@ -33,13 +33,13 @@ func (m *Mover) tell(ctx context.Context, d disks, host, peer string, label hand
 	}
 	request := &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: peer, Label: agentv1.DiskLabelOf(label)}
 	if vm, _ := m.Fleet.VM(d.vm); vm.Hypervisor == fleet.Libvirt && label.MayDelete() {
-		left, err := m.show(ctx, peer, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
+		left, err := m.Show(ctx, peer, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
 		if err != nil {
 			return handover.DiskLabel{}, err
 		}
 		request.Autostart = left.GetAutostart()
 	}
-	settled, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, request)
+	settled, err := preflight.Call(ctx, m.Fleet, host, preflight.CallTimeout, agentv1.AgentServiceClient.SettleDisks, request)
 	return settled.GetLabel().Handover(), err
 }
 
@@ -70,7 +70,7 @@ func (m *Mover) withheldUntilRecorded(ctx context.Context, d disks, host string,
 	}
 	source, err := m.labelOn(ctx, d, label.Peer)
 	if err == nil && source.Peer == host && source.Move == label.Move && source.Settle(label).State == handover.DiskSpare {
-		m.Fleet.Ask(ctx, host) // so that whoever sees the new record also sees that the move has not ended
+		m.Fleet.Poller.Ask(ctx, host) // so that whoever sees the new record also sees that the move has not ended
 		// The record of a running VM follows its handover, or an operator.
 		if err = m.Fleet.Sync(ctx); err == nil && !m.isMoveOfRunningVM(d, host, label) {
 			err = m.follow(ctx, d, label.Peer, host)
@@ -108,10 +108,8 @@ func (m *Mover) Run(ctx context.Context) {
 	var settling sync.WaitGroup
 	defer settling.Wait()
 	for wait.For(ctx, checkInterval) {
-		if m.Fleet.HasStaleDisks() { // so that a host which fails later has been counted
-			_ = m.withCensus(ctx, func([]inventory.Host) error { return nil }) // the next round tries again
-		}
-		for _, found := range m.Fleet.UnsettledDisks() {
+		m.Survey.Update(ctx)
+		for _, found := range m.Fleet.Reports.UnsettledDisks() {
 			vm, _ := m.Fleet.Describe(found.Vm)
 			// A move settles its own labels, but waits for those of the move before.
 			if _, busy := m.busy.Load(found.Vm); busy || vm.State == ferryv1.Moving && vm.Move.ID == found.Label.GetMove() {
@@ -141,7 +139,7 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 		return err
 	}
 	defer end()
-	for _, found := range m.Fleet.UnsettledDisks() {
+	for _, found := range m.Fleet.Reports.UnsettledDisks() {
 		if found.Id == vm.DisksID() && found.Label.GetPeer() == vm.Host {
 			if _, err := m.settleOrExplain(ctx, disks{vm.Name, found.Id}, found.Host); err != nil {
 				return err
@@ -164,46 +162,6 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 	return m.locate(ctx, vm)
 }
 
-// IsPinned reports whether only the VM's host may boot it: the disk is on that host's drive, and either has a
-// live label or is seen by none of the other hosts. known is false unless the VM's host answers, and finds the disk.
-func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM, others func() []string) (pinned, known bool) {
-	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
-		return false, false
-	}
-	here, err := m.inspect(ctx, vm, vm.Host)
-	pinned = here.GetLabel().Handover().MayBoot()
-	if !pinned && here.GetLocal() { // a disk gets its first label when it first moves
-		ctx, cancel := context.WithTimeout(ctx, sharersTimeout)
-		defer cancel()
-		if asked := others(); len(asked) > 0 {
-			pinned = len(m.sharersOf(ctx, vm, here, asked[:min(len(asked), sharersAsked)])) == 0
-		} else { // a host may yet open before the VM is placed
-			pinned = !m.isShared(ctx, vm, vm.Host, here)
-		}
-	}
-	return pinned, err == nil && (here.GetVisible() || pinned)
-}
-
-// Sharers returns those of hosts that have the guest's disk on shared storage. Only they may boot
-// the guest while its own host is silent. A copy on a host's own drive may be old whatever its
-// label says, because restoring a drive restores the label too.
-func (m *Mover) Sharers(ctx context.Context, vm fleet.VM, hosts []string) []string {
-	return m.sharersOf(ctx, vm, nil, hosts)
-}
-
-func (m *Mover) sharersOf(ctx context.Context, vm fleet.VM, owner *agentv1.ShowDisksResponse, hosts []string) []string {
-	var mu sync.Mutex
-	var sharers []string
-	wait.Do(hosts, func(host string) {
-		if there, err := m.inspect(ctx, vm, host); err == nil && (there == nil || sharesDisk(owner, there)) {
-			mu.Lock()
-			defer mu.Unlock()
-			sharers = append(sharers, host)
-		}
-	})
-	return sharers
-}
-
 // Settle ends the move of the disks of a VM that is in doubt, if both hosts answer. It fails if its source must wait.
 func (m *Mover) Settle(ctx context.Context, vm fleet.VM) error {
 	if vm.DisksID() == "" {
@@ -217,7 +175,7 @@ func (m *Mover) Settle(ctx context.Context, vm fleet.VM) error {
 
 // CheckNotLeaving is Settle for a VM whose host reports that the VM's disks are leaving, and asks no host otherwise.
 func (m *Mover) CheckNotLeaving(ctx context.Context, vm fleet.VM) error {
-	for _, found := range m.Fleet.UnsettledDisks() {
+	for _, found := range m.Fleet.Reports.UnsettledDisks() {
 		if found.Id == vm.DisksID() && found.Host == vm.Host && found.Label.Handover().State == handover.DiskLeaving {
 			return m.Settle(ctx, vm)
 		}
@@ -239,14 +197,14 @@ func (m *Mover) locate(ctx context.Context, vm fleet.VM) error {
 		case label.MayBoot():
 			record, _ := m.Fleet.Host(host)
 			if hold, sealed := record.Seal(); sealed { // the store gives it no VM
-				return refusal("%w: the disks of %s have moved to %s, which is held by %v\n  try: reopen that host, and then start the VM", jobs.ErrMustStay, vm.Name, host, hold)
+				return outcome.Refusef("%w: the disks of %s have moved to %s, which is held by %v\n  try: reopen that host, and then start the VM", preflight.ErrMustStay, vm.Name, host, hold)
 			}
 			return m.follow(ctx, d, vm.Host, host)
 		case label.Peer == "" || asked[label.Peer]:
-			return refusal("the copy of the disks of %s on %s is %v, and no label leads to a live one\n  try: see \"Local disks\" in the manual", vm.Name, host, label)
+			return outcome.Refusef("the copy of the disks of %s on %s is %v, and no label leads to a live one\n  try: see \"Local disks\" in the manual", vm.Name, host, label)
 		}
 		if peer, _ := m.Fleet.Host(label.Peer); !peer.Report.Answered() {
-			return refusal("%s has only an old copy of the disks of %s; its label points to %s, whose agent does not answer\n  try: power %[3]s on, and repeat this command", host, vm.Name, label.Peer)
+			return outcome.Refusef("%s has only an old copy of the disks of %s; its label points to %s, whose agent does not answer\n  try: power %[3]s on, and repeat this command", host, vm.Name, label.Peer)
 		}
 		host = label.Peer
 	}
@@ -262,10 +220,10 @@ func (m *Mover) settleOrExplain(ctx context.Context, d disks, host string) (hand
 	}
 	switch {
 	case err != nil:
-		return label, refusal("%s could not show the label of the disks of %s: %v", host, d.vm, err)
+		return label, outcome.Refusef("%s could not show the label of the disks of %s: %v", host, d.vm, err)
 	case label.AwaitsPeer():
 		blocker := inventory.UnsettledDisks{Host: host, UnsettledDisks: &agentv1.UnsettledDisks{Vm: d.vm, Label: agentv1.DiskLabelOf(label)}}.Blocker()
-		return label, refusal("%s\n  try: %s", blocker.Reason, blocker.Cure)
+		return label, outcome.Refusef("%s\n  try: %s", blocker.Reason, blocker.Cure)
 	}
 	return label, nil
 }
@@ -280,7 +238,7 @@ func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveU
 	}
 	defer end()
 	d := disks{vm.Name, vm.DisksID()}
-	for _, found := range m.Fleet.UnsettledDisks() {
+	for _, found := range m.Fleet.Reports.UnsettledDisks() {
 		if found.Id != d.id || found.Label.GetPeer() != lost {
 			continue
 		}
@@ -293,27 +251,23 @@ func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveU
 				return false, err
 			}
 		}
-		if !m.isOff(lost) {
+		if !m.IsGone(lost) {
 			if theirs, err := m.labelOn(ctx, d, lost); err != nil || theirs.MayBoot() || theirs.Move == found.Label.GetMove() {
-				return false, notDeclaredDown(lost, vm.Name)
+				return false, disksurvey.NotDeclaredDown(lost, vm.Name)
 			}
 		}
 		if err := m.follow(ctx, d, lost, found.Host); err != nil {
 			return false, err
 		}
 		slog.Warn("an operator has given up a host's copy of a VM's disks", "vm", vm.Name, "host", lost, "for", found.Host)
-		_, err = call(ctx, m, found.Host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: lost, LoseWrites: true})
+		_, err = preflight.Call(ctx, m.Fleet, found.Host, preflight.CallTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: lost, LoseWrites: true})
 		return true, err
 	}
-	err = refusal("no copy of the disks of %s is waiting for %s, so there are no writes to give up\n  try: ferry vm start %[1]s, which says what the VM is waiting for", vm.Name, lost)
+	err = outcome.Refusef("no copy of the disks of %s is waiting for %s, so there are no writes to give up\n  try: ferry vm start %[1]s, which says what the VM is waiting for", vm.Name, lost)
 	if vm.Incarnation != m.Fleet.Incarnation() && d.id != "" && lost != vm.Host {
 		if label, errLabel := m.labelOn(ctx, d, vm.Host); errLabel != nil || !label.MayDelete() || label.Peer != lost { // or else no copy would be left
-			err = m.giveUp(ctx, d.id, lost, err)
+			err = m.Survey.GiveUp(ctx, d.id, lost, err)
 		}
 	}
 	return err == nil, err
-}
-
-func refusal(format string, args ...any) error {
-	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(format, args...))
 }

@@ -47,8 +47,10 @@ func TestAnEvacuationOrAnAuditThatLeavesWorkHasFailed(t *testing.T) {
 
 func TestAWipeHasOneEvent(t *testing.T) {
 	r := newRig(t, capacity)
+	must.Do(t, r.flush(t.Context()))
+	r.elect() // the first leader has not heard of the wipe
 	for range 2 {
-		r.NoteStoreForgot()
+		r.RecordWipe(func() bool { return true })
 		must.Do(t, r.flush(t.Context()))
 		r.want("", "ferry store.restore")
 		r.elect()

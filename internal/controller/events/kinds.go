@@ -24,8 +24,11 @@ var kinds = map[string]string{
 	"DeleteVMs":      "vm.delete",
 	"DiscardCopy":    "vm.discard",
 	"SetPolicy":      "vm.policy",
+	"HoldVMs":        "vm.hold",
 	"SetVirtualIPs":  "vm.virtual-ip",
 	"RecoverVM":      "vm.recover",
+	"Allow":          "domains.allow",
+	"SetStorage":     "storage.set",
 	"CreateNetwork":  "network.create",
 	"DeleteNetwork":  "network.delete",
 	"AddHost":        "host.add",
@@ -52,6 +55,10 @@ func (c Command) kind() string {
 	case *ferryv1.DeleteVMsRequest:
 		if request.Release {
 			return "vm.release"
+		}
+	case *ferryv1.HoldVMsRequest:
+		if request.Lift {
+			return "vm.unhold"
 		}
 	case *ferryv1.SteerJobRequest:
 		return kindOfSteering(request)
@@ -89,6 +96,8 @@ func kindOfSteering(request *ferryv1.SteerJobRequest) string {
 		return "job.pause"
 	case request.Paused != nil:
 		return "job.resume"
+	case request.Deadline != nil:
+		return "job.extend"
 	}
 	return "job.cap"
 }

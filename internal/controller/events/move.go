@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -217,6 +218,9 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	}
 	if longest := max(report.Pause.Total, report.CalledOff.Total); longest > 0 {
 		details["pause"] = longest.Round(time.Microsecond).String()
+	}
+	if report.Throttle > 0 || details["pause"] != "" {
+		details["slowdown"] = strconv.FormatFloat(math.Ceil(report.Throttle*1000)/1000, 'f', -1, 64)
 	}
 	if report.Digest != 0 {
 		delete(details, "memory")

@@ -59,6 +59,20 @@ func (l *Log) List(ctx context.Context, req *ferryv1.ListEventsRequest) (*ferryv
 	return response, err
 }
 
+// Next is the number of the next event that the ledger will get.
+func (l *Log) Next() int64 {
+	now, _ := l.head()
+	return now.Next
+}
+
+// Read is List for a reader that goes by the events' numbers, and returns the number that follows its page.
+func (l *Log) Read(ctx context.Context, from int64) (page *ferryv1.ListEventsResponse, next int64, err error) {
+	if err := l.flush(ctx); err != nil {
+		return nil, from, err
+	}
+	return l.read(ctx, from, maxPage)
+}
+
 func (l *Log) firstWanted(now head, req *ferryv1.ListEventsRequest) (int64, error) {
 	switch {
 	case req.After != "":

@@ -13,6 +13,10 @@ const (
 	maxSubjects  = 100
 	maxTextBytes = 512
 
+	// maxListedVMs is how many VMs of a schedule get an event each, and are listed in its draft. That is four
+	// racks, a tenth of the log, and a draft of under 700 kB even with the longest names.
+	maxListedVMs = 5000
+
 	// keptBeginnings is for how many incarnations of the store the log knows where they began.
 	keptBeginnings = 32
 

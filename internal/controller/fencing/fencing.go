@@ -24,6 +24,14 @@ const (
 	statusOff = 2
 )
 
+// Switches are the hosts' power switches. An *Agent is the real thing, and says what each method does.
+type Switches interface {
+	CheckKnows(host string) error
+	ReadStatus(ctx context.Context, host string) error
+	CheckOff(ctx context.Context, host string) error
+	PowerOff(ctx context.Context, host string) error
+}
+
 // An Agent is an operator's fence agent. It is safe for concurrent use.
 type Agent struct {
 	program     string
@@ -45,12 +53,12 @@ func (a *Agent) PowerOff(ctx context.Context, host string) error {
 	if err := a.switchOff(ctx, host); err != nil {
 		return err
 	}
-	return a.readStatus(ctx, host)
+	return a.ReadStatus(ctx, host)
 }
 
 // CheckOff fails unless the host's status is off. It leaves a host that is on alone.
 func (a *Agent) CheckOff(ctx context.Context, host string) error {
-	if err := a.readStatus(ctx, host); err != nil {
+	if err := a.ReadStatus(ctx, host); err != nil {
 		return err
 	}
 	// A shell or Python that cannot run its script exits with the code for "off" too. Only an agent
@@ -72,7 +80,8 @@ func (a *Agent) switchOff(ctx context.Context, host string) error {
 	return err
 }
 
-func (a *Agent) readStatus(ctx context.Context, host string) error {
+// ReadStatus returns nil for the status off, and ErrPoweredOn for on. It changes nothing, and proves less than CheckOff.
+func (a *Agent) ReadStatus(ctx context.Context, host string) error {
 	switch end, err := a.run(ctx, "status", host); {
 	case err != nil:
 		return err

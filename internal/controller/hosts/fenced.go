@@ -8,17 +8,24 @@ import (
 
 // DeclareFenced declares hosts down and fenced. The caller has checked that they have no power.
 func (r *Registry) DeclareFenced(ctx context.Context, names []string) ([]*ferryv1.Host, error) {
-	incarnation := r.Fleet.Incarnation()
-	marked, err := r.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: names, Down: new(true)})
+	hosts, err := r.Fleet.Lookup.HostsOf(names...)
+	if err == nil {
+		err = r.recordForgottenHosts(ctx, hosts)
+	}
+	if err == nil {
+		err = r.recordFence(ctx, names)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return marked.Hosts, r.recordFence(ctx, incarnation, names)
+	marked, err := r.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: names, Down: new(true)})
+	return marked.GetHosts(), err
 }
 
-// recordFence stores that hosts were off while the store had this incarnation.
-func (r *Registry) recordFence(ctx context.Context, incarnation string, names []string) error {
-	r.Fleet.Fence(incarnation, names)
+// recordFence stores that hosts are off. It comes before they are declared down, since a drain gives up at
+// once on the VMs of a host that is down and not fenced.
+func (r *Registry) recordFence(ctx context.Context, names []string) error {
+	r.Fleet.Vouching.Fence(r.Fleet.Incarnation(), names)
 	_, err := r.proof.SaveVouched(ctx)
 	return err
 }

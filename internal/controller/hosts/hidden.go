@@ -12,10 +12,10 @@ import (
 // FindHiddenVMs blocks a power-off if one of the hosts is declared down, may run VMs that the store has
 // forgotten, and is shown to be powered on. Its operator could not have known of those VMs.
 func (r *Registry) FindHiddenVMs(ctx context.Context, hosts []string) *ferryv1.Blocker {
-	if state := r.Fleet.Recovery(); !state.EverForgot() || !state.Recovering() || r.Fleet.IsIntact() {
+	if state := r.Fleet.History.Recovery(); !state.EverForgot() || !state.Recovering() || r.Fleet.Vouching.IsIntact() {
 		return nil
 	}
-	doubted := slices.DeleteFunc(r.Fleet.Unvouched(), func(h inventory.Host) bool {
+	doubted := slices.DeleteFunc(r.Fleet.History.Unvouched(), func(h inventory.Host) bool {
 		return !h.Down || !h.Report.Silent() || !slices.Contains(hosts, h.Name)
 	})
 	if len(doubted) == 0 {

@@ -49,7 +49,7 @@ func New(t *leader.Term, prover *proof.Prover) *Registry { return &Registry{Term
 
 // ListHosts lists hosts by rack and name. A page's token has the name and the rack of the last host before it.
 func (r *Registry) ListHosts(_ context.Context, req *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
-	hosts, err := r.Fleet.HostsOf(req.At)
+	hosts, err := r.Fleet.Lookup.HostsOf(req.At)
 	name, rack, _ := strings.Cut(req.PageToken, " ")
 	hosts = slices.DeleteFunc(hosts, func(h inventory.Host) bool { return h.Rack < rack || h.Rack == rack && h.Name <= name })
 	response := &ferryv1.ListHostsResponse{}
@@ -177,7 +177,7 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 	if err := job.CheckReason(req.Reason); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	hosts, err := r.Fleet.HostsOf(req.Targets...)
+	hosts, err := r.Fleet.Lookup.HostsOf(req.Targets...)
 	if err != nil {
 		return nil, err
 	}
@@ -189,10 +189,14 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 	if err := r.recordForgottenHosts(ctx, hosts); err != nil {
 		return nil, err
 	}
-	incarnation := r.Fleet.Incarnation()
+	if req.Fenced {
+		if err := r.recordFence(ctx, inventory.Names(hosts)); err != nil {
+			return nil, err
+		}
+	}
 	now := time.Now().UTC()
 	mark := func(h *fleet.Host, cordons *fleet.RackCordons) {
-		for _, place := range req.Targets {
+		for _, place := range fleet.Parts(req.Targets...) {
 			switch {
 			case req.Cordoned == nil || !h.Named(place):
 			case *req.Cordoned:
@@ -209,9 +213,6 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 		return nil, err
 	}
 	described, err := r.describeChangedHosts(ctx, inventory.Names(hosts), req.GetDown())
-	if req.Fenced && err == nil {
-		err = r.recordFence(ctx, incarnation, inventory.Names(hosts))
-	}
 	return &ferryv1.MarkHostsResponse{Hosts: described}, err
 }
 
@@ -222,7 +223,7 @@ func (r *Registry) describeChangedHosts(ctx context.Context, names []string, exp
 	if err := r.Fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	r.Fleet.Ask(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+	r.Fleet.Poller.Ask(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		h, _ := r.Fleet.Host(name)
 		return h.Report.Silent() == expectSilent
 	})...)
@@ -238,7 +239,7 @@ func (r *Registry) describeChangedHosts(ctx context.Context, names []string, exp
 // RetractFalseDowns clears the Down mark of each host whose agent has since reported that it holds
 // VMs. Otherwise the host would count as safe to power off the next time that its agent stopped.
 func (r *Registry) RetractFalseDowns(ctx context.Context) {
-	if names := r.Fleet.DownButRunningVMs(); len(names) > 0 {
+	if names := r.Fleet.Reports.DownButRunningVMs(); len(names) > 0 {
 		err := r.Ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false })
 		slog.Warn("hosts that were declared down are running VMs, and count as up again", "hosts", names, "error", err)
 		if err == nil {
@@ -277,7 +278,7 @@ func (r *Registry) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*f
 	if req.Place == "" {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the host or rack to undrain")
 	}
-	hosts, err := r.Fleet.HostsOf(req.Place)
+	hosts, err := r.Fleet.Lookup.HostsOf(req.Place)
 	if err != nil && !slices.ContainsFunc(r.Jobs.Maintenances(), func(m *ferryv1.Maintenance) bool { return m.Place == req.Place }) {
 		return nil, err // a maintenance can still be ended after its hosts have been removed
 	}

@@ -19,7 +19,7 @@ func (r *Registry) LabelHosts(ctx context.Context, req *ferryv1.LabelHostsReques
 	if req.Place == "" || len(req.Labels) == 0 {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name a host or rack, and the labels to change")
 	}
-	hosts, err := r.Fleet.HostsOf(req.Place)
+	hosts, err := r.Fleet.Lookup.HostsOf(req.Place)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (r *Registry) LabelHosts(ctx context.Context, req *ferryv1.LabelHostsReques
 		return nil, err
 	}
 	response := &ferryv1.LabelHostsResponse{Warnings: r.Fleet.Misplaced(r.Fleet.VMsOn(names...))}
-	hosts, err = r.Fleet.HostsOf(req.Place)
+	hosts, err = r.Fleet.Lookup.HostsOf(req.Place)
 	response.Hosts = DescribeHosts(hosts, r.Jobs.Reserved())
 	return response, err
 }

@@ -20,7 +20,7 @@ func (r *Registry) ReaddressHost(ctx context.Context, req *ferryv1.ReaddressHost
 	if !addr.Is4() || addr.IsUnspecified() || addr.IsMulticast() {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "a host needs an IPv4 unicast address, and not %q", req.Addr)
 	}
-	r.Fleet.Ask(ctx, req.Name)
+	r.Fleet.Poller.Ask(ctx, req.Name)
 	host, _ := r.Fleet.Host(req.Name)
 	if !host.HasAgent() {
 		return nil, outcome.Errorf(connect.CodeNotFound, "no host with an agent is named %q; see `ferry host list`", req.Name)
@@ -52,7 +52,7 @@ func (r *Registry) ReaddressHost(ctx context.Context, req *ferryv1.ReaddressHost
 	if _, err := r.Backup.Update(ctx, overrule); err != nil {
 		return nil, err
 	}
-	r.Fleet.Ask(ctx, host.Name)
+	r.Fleet.Poller.Ask(ctx, host.Name)
 	if err := r.Checkpoints.Take(ctx, func(*recovery.State) {}); err != nil { // which the host gets at its new address
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (r *Registry) checkOldMachineIsGone(ctx context.Context, host inventory.Hos
 		return r.proof.CheckNoKernelAnswers(ctx, host)
 	}
 	const cure = "try: start the agent at the new address; or if that machine has rebooted or is another, confirm that no machine runs at the old address, and add --fenced"
-	there := r.Fleet.AskAt(ctx, host.Host, addr)
+	there := r.Fleet.Poller.AskAt(ctx, host.Host, addr)
 	for _, vm := range r.Fleet.VMsOn(host.Name) {
 		knownAbsent := vm.IsShutDown() || vm.Hypervisor == fleet.External || host.Report.Answered() && !host.FalseAddress
 		if !knownAbsent && there.CopyOf(vm.Name) == nil {
@@ -90,7 +90,7 @@ func (r *Registry) checkOldMachineIsGone(ctx context.Context, host inventory.Hos
 func (r *Registry) RestoreAddresses(ctx context.Context) error {
 	r.addressing.Lock()
 	defer r.addressing.Unlock()
-	r.Fleet.AskUnasked(ctx) // one may have a list with the new address
+	r.Fleet.Poller.AskUnasked(ctx) // one may have a list with the new address
 	current, err := r.Checkpoints.ReadLists(ctx)
 	for _, missing := range current.Missing {
 		if h, _ := r.Fleet.Host(missing.Name); err == nil && h.FalseAddress && !h.Forgotten {

@@ -46,7 +46,7 @@ func (g *Guard) IdentifyDisk(ctx context.Context, vm fleet.VM) (fleet.VM, error)
 		return g.RecordDisk(ctx, vm)
 	}
 	image, _, err := g.CheckDiskIsFree(ctx, vm)
-	if err == nil && g.Fleet.StoreHasEverForgotten() { // the VM may have been deleted, and its disk made a base image
+	if err == nil && g.Fleet.History.StoreHasEverForgotten() { // the VM may have been deleted, and its disk made a base image
 		err = g.checkBacksNoVM(ctx, vm, image, ignoreUnread)
 	}
 	return vm, err

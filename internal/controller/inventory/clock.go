@@ -11,6 +11,13 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
+// Clock is the part of the inventory that learns the ledger's time from the hosts.
+type Clock struct {
+	inv *Inventory
+
+	clockTerm context.Context // the last term whose clock has been set
+}
+
 // A Reading is one host's answer about the ledger's time. The host read its clock at some instant
 // between the question and the answer, and either may have been held up for seconds.
 type Reading struct {
@@ -47,17 +54,17 @@ func (t Testimony) Suffices() bool { return t.Hosts >= 2 || t.BearsOutGuess }
 
 // TakeOverClock sets a term's clock by the time that the hosts have kept. If no two of them answer
 // at once, the term goes by a guess until its runner has called AskTimeAgain and AdoptClock.
-func (inv *Inventory) TakeOverClock(term context.Context) {
-	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool { return !h.HasAgent() || h.Down })
-	if said := inv.askTime(term, hosts, clockTimeout); said.Suffices() {
-		inv.AdoptClock(term, said)
+func (c *Clock) TakeOverClock(term context.Context) {
+	hosts := slices.DeleteFunc(c.inv.Hosts(""), func(h Host) bool { return !h.HasAgent() || h.Down })
+	if said := c.askTime(term, hosts, clockTimeout); said.Suffices() {
+		c.AdoptClock(term, said)
 	}
 }
 
 // AskTimeAgain asks the hosts that have answered their polls, if there are two. One alone can
 // only bear out the leader's guess. That lets its move finish, whose destination the leader need not reach.
-func (inv *Inventory) AskTimeAgain(term context.Context) Testimony {
-	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool { return !h.Report.Answered() })
+func (c *Clock) AskTimeAgain(term context.Context) Testimony {
+	hosts := slices.DeleteFunc(c.inv.Hosts(""), func(h Host) bool { return !h.Report.Answered() })
 	switch len(hosts) {
 	case 0:
 		return Testimony{}
@@ -65,25 +72,25 @@ func (inv *Inventory) AskTimeAgain(term context.Context) Testimony {
 		clock, guess := hosts[0].Report.Clock, ledger.Ahead(term)
 		return Testimony{Hosts: 1, BearsOutGuess: clock.ns != 0 && (clock.ahead(guess)-guess).Abs() <= clockAgreement}
 	}
-	return inv.askTime(term, hosts, statusTimeout)
+	return c.askTime(term, hosts, statusTimeout)
 }
 
 // AdoptClock corrects the term's clock if the hosts have agreed. For the rest of the term, each
 // host is told the time whenever it is asked for its report.
-func (inv *Inventory) AdoptClock(term context.Context, said Testimony) {
+func (c *Clock) AdoptClock(term context.Context, said Testimony) {
 	if !said.Agreed {
 		said.Ahead = ledger.Ahead(term)
 	}
 	ledger.SetClock(term, said.Ahead)
-	inv.mu.Lock()
-	defer inv.mu.Unlock()
-	inv.clockTerm = term
+	c.inv.mu.Lock()
+	defer c.inv.mu.Unlock()
+	c.clockTerm = term
 }
 
 // HasClock reports whether this controller leads, and has adopted a clock.
-func (inv *Inventory) HasClock() bool { return inv.ledgerTime() != 0 }
+func (c *Clock) HasClock() bool { return c.ledgerTime() != 0 }
 
-func (inv *Inventory) askTime(ctx context.Context, hosts []Host, timeout time.Duration) (said Testimony) {
+func (c *Clock) askTime(ctx context.Context, hosts []Host, timeout time.Duration) (said Testimony) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	rounds := (len(hosts) + clockWitnesses - 1) / clockWitnesses
@@ -93,7 +100,7 @@ func (inv *Inventory) askTime(ctx context.Context, hosts []Host, timeout time.Du
 		asked := 0
 		for i := round; i < len(hosts); i += rounds { // far apart, so that they are in different racks
 			asked++
-			go func() { answers <- inv.readClock(ctx, hosts[i].Name) }()
+			go func() { answers <- c.readClock(ctx, hosts[i].Name) }()
 		}
 		for awaited := asked - 1; awaited >= 0; awaited-- {
 			answer := <-answers
@@ -112,8 +119,8 @@ func (inv *Inventory) askTime(ctx context.Context, hosts []Host, timeout time.Du
 }
 
 // readClock returns nil if the host does not answer.
-func (inv *Inventory) readClock(ctx context.Context, name string) *Reading {
-	agent, err := inv.Agent(name)
+func (c *Clock) readClock(ctx context.Context, name string) *Reading {
+	agent, err := c.inv.Agent(name)
 	if err != nil {
 		return nil
 	}
@@ -139,11 +146,11 @@ func agreedTime(heard []time.Duration, awaited int) (ahead time.Duration, agreed
 }
 
 // ledgerTime is zero unless this controller leads, and has adopted a clock.
-func (inv *Inventory) ledgerTime() int64 {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	if inv.clockTerm == nil || inv.clockTerm.Err() != nil {
+func (c *Clock) ledgerTime() int64 {
+	c.inv.mu.RLock()
+	defer c.inv.mu.RUnlock()
+	if c.clockTerm == nil || c.clockTerm.Err() != nil {
 		return 0
 	}
-	return time.Now().Add(ledger.Ahead(inv.clockTerm)).UnixNano()
+	return time.Now().Add(ledger.Ahead(c.clockTerm)).UnixNano()
 }

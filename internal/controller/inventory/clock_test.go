@@ -45,8 +45,8 @@ func TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline(t *testing.T) {
 	go inv.Run(ctx)
 	must.Do(t, inv.Sync(ctx))
 	store.Lead(ctx, ledger.Leader{Name: "c0"}, func(term context.Context) {
-		inv.TakeOverClock(term)
-		told := time.Until(time.Unix(0, inv.ledgerTime()))
+		inv.Clock.TakeOverClock(term)
+		told := time.Until(time.Unix(0, inv.Clock.ledgerTime()))
 		if term.Err() != nil {
 			return // on a busy machine a term may end at any time
 		}
@@ -85,17 +85,17 @@ func TestALeaderTakesTheTimeFromHostsThatAnswerLate(t *testing.T) {
 	must.Do(t, inv.Sync(ctx))
 	store.Lead(ctx, ledger.Leader{Name: "c0"}, func(term context.Context) {
 		there.Store(false)
-		inv.TakeOverClock(term)
+		inv.Clock.TakeOverClock(term)
 		there.Store(true)
-		if inv.ledgerTime() != 0 {
+		if inv.Clock.ledgerTime() != 0 {
 			t.Error("the hosts are told a time that is only a guess")
 		}
-		inv.Ask(term, names...)
-		said := inv.AskTimeAgain(term)
+		inv.Poller.Ask(term, names...)
+		said := inv.Clock.AskTimeAgain(term)
 		if !said.Agreed {
 			return // on a busy machine a term may end at any time, and the next one tries again
 		}
-		inv.AdoptClock(term, said)
+		inv.Clock.AdoptClock(term, said)
 		if late := time.Hour - ledger.Ahead(term); late.Abs() > time.Minute {
 			t.Errorf("every host has answered, and every deadline is put off by %v", late)
 		}

@@ -32,7 +32,7 @@ func owedToR0h1(updates ...ledger.Update) []fleet.Hold {
 	for _, u := range updates {
 		inv.apply(u)
 	}
-	return inv.View(job.Scope{}).LostHolds["r0h1"]
+	return inv.Views.View(job.Scope{}).LostHolds["r0h1"]
 }
 
 func TestAHostThatJoinsACordonedRackIsCordoned(t *testing.T) {

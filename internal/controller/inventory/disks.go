@@ -19,10 +19,10 @@ type UnsettledDisks struct {
 }
 
 // UnsettledDisks lists the unsettled disks of the hosts that answer.
-func (inv *Inventory) UnsettledDisks() (all []UnsettledDisks) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	for name, h := range inv.hosts { // any order
+func (reports *Reports) UnsettledDisks() (all []UnsettledDisks) {
+	reports.inv.mu.RLock()
+	defer reports.inv.mu.RUnlock()
+	for name, h := range reports.inv.hosts { // any order
 		for _, disks := range h.report.UnsettledDisks {
 			if h.report.Answered() {
 				all = append(all, UnsettledDisks{name, disks})
@@ -64,11 +64,11 @@ func (u UnsettledDisks) Blocker() *ferryv1.Blocker {
 }
 
 // HasStaleDisks reports whether a VM that may have local disks has a record from before the store began again.
-func (inv *Inventory) HasStaleDisks() bool {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	for name := range inv.stale { // any order
-		if inv.vms[name].DisksID() != "" {
+func (reports *Reports) HasStaleDisks() bool {
+	reports.inv.mu.RLock()
+	defer reports.inv.mu.RUnlock()
+	for name := range reports.inv.stale { // any order
+		if reports.inv.vms[name].DisksID() != "" {
 			return true
 		}
 	}
@@ -76,11 +76,11 @@ func (inv *Inventory) HasStaleDisks() bool {
 }
 
 // DirsOfDisks returns, in order, up to so many of the directories in which guests have their disks.
-func (inv *Inventory) DirsOfDisks(most int) []string {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
+func (reports *Reports) DirsOfDisks(most int) []string {
+	reports.inv.mu.RLock()
+	defer reports.inv.mu.RUnlock()
 	dirs := map[string]bool{}
-	for _, vm := range inv.vms { // any order
+	for _, vm := range reports.inv.vms { // any order
 		if vm.Guest.Disk != "" {
 			dirs[filepath.Dir(vm.Guest.Disk)] = true
 		}

@@ -9,16 +9,21 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// This file is the domains that libvirt runs without Ferry.
+// Domains is the part of the inventory that knows the domains that libvirt runs without Ferry.
+type Domains struct {
+	inv *Inventory
 
-// Unmanaged returns a blocker for each such domain of a host, and for any other guest that a search has found there.
-func (inv *Inventory) Unmanaged(host string) []*ferryv1.Blocker {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	return inv.unmanaged(inv.hosts[host])
+	edited map[string]uint32 // by domain: the sequence that NoteEdited was given
 }
 
-func (inv *Inventory) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
+// Unmanaged returns a blocker for each such domain of a host, and for any other guest that a search has found there.
+func (doms *Domains) Unmanaged(host string) []*ferryv1.Blocker {
+	doms.inv.mu.RLock()
+	defer doms.inv.mu.RUnlock()
+	return doms.unmanaged(doms.inv.hosts[host])
+}
+
+func (doms *Domains) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
 	if h == nil || h.report.Silent() {
 		return nil
 	}
@@ -28,9 +33,9 @@ func (inv *Inventory) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
 			Reason: fmt.Sprintf("libvirt runs the domain %s on %s, and Ferry does not manage it", domain.Name, h.Name),
 			Cure:   fmt.Sprintf("ferry vm adopt %s --at %s; or move it or shut it down with virsh", domain.Name, h.Name),
 		}
-		if vm, adopted := inv.recordOf(domain); adopted && vm.Host != h.Name {
+		if vm, adopted := doms.recordOf(domain); adopted && vm.Host != h.Name {
 			b.Reason = fmt.Sprintf("the domain %s has been started on %s, or moved there, behind Ferry's back: the ledger has it on %s", domain.Name, h.Name, vm.Host)
-		} else if adopted && inv.mayBeReleased(domain) {
+		} else if adopted && doms.mayBeReleased(domain) {
 			b.Reason += ": its record is from before the store began again, and it may have been released since"
 			b.Cure = fmt.Sprintf("ferry vm adopt %s --at %s; or ferry vm release %[1]s, and move it or shut it down with virsh", domain.Name, h.Name)
 		}
@@ -47,18 +52,18 @@ func (inv *Inventory) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
 }
 
 // recordOf returns the record of a domain that has been adopted before.
-func (inv *Inventory) recordOf(domain *agentv1.UnmanagedDomain) (fleet.VM, bool) {
-	vm := inv.vms[domain.Name]
+func (doms *Domains) recordOf(domain *agentv1.UnmanagedDomain) (fleet.VM, bool) {
+	vm := doms.inv.vms[domain.Name]
 	return vm, vm.Hypervisor == fleet.Libvirt && vm.Domain.UUID == domain.Uuid
 }
 
 // Strayed returns the records of the adopted domains that libvirt runs on a host to which the ledger does not give them.
-func (inv *Inventory) Strayed(host string) (vms []fleet.VM) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	if h := inv.hosts[host]; h != nil && !h.report.Silent() {
+func (doms *Domains) Strayed(host string) (vms []fleet.VM) {
+	doms.inv.mu.RLock()
+	defer doms.inv.mu.RUnlock()
+	if h := doms.inv.hosts[host]; h != nil && !h.report.Silent() {
 		for _, domain := range h.report.Unmanaged {
-			if vm, adopted := inv.recordOf(domain); adopted && vm.Host != host {
+			if vm, adopted := doms.recordOf(domain); adopted && vm.Host != host {
 				vms = append(vms, vm)
 			}
 		}
@@ -68,29 +73,29 @@ func (inv *Inventory) Strayed(host string) (vms []fleet.VM) {
 
 // mayBeReleased is for a domain that has a record. If that is from before the store began again, the store may
 // have lost a release, after which a host runs the domain just as it does one that libvirt has started again.
-func (inv *Inventory) mayBeReleased(domain *agentv1.UnmanagedDomain) bool {
-	return inv.stale[domain.Name] && !domain.Joined && !domain.Adopted
+func (doms *Domains) mayBeReleased(domain *agentv1.UnmanagedDomain) bool {
+	return doms.inv.stale[domain.Name] && !domain.Joined && !domain.Adopted
 }
 
 // HasRestarted reports whether Ferry may take the domain back with no order.
-func (inv *Inventory) HasRestarted(vm fleet.VM) bool {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	return inv.hasRestarted(vm)
+func (doms *Domains) HasRestarted(vm fleet.VM) bool {
+	doms.inv.mu.RLock()
+	defer doms.inv.mu.RUnlock()
+	return doms.hasRestarted(vm)
 }
 
-func (inv *Inventory) hasRestarted(vm fleet.VM) bool {
-	h := inv.hosts[vm.Host]
-	return h != nil && !h.report.Silent() && slices.ContainsFunc(inv.restarted(h), func(other fleet.VM) bool { return other.Name == vm.Name })
+func (doms *Domains) hasRestarted(vm fleet.VM) bool {
+	h := doms.inv.hosts[vm.Host]
+	return h != nil && !h.report.Silent() && slices.ContainsFunc(doms.restarted(h), func(other fleet.VM) bool { return other.Name == vm.Name })
 }
 
 // FormerName finds the record by which a host keeps a domain off its bridges, if the domain has been renamed since.
-func (inv *Inventory) FormerName(host, name, uuid string) (old string, found bool) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	if h := inv.hosts[host]; h != nil {
+func (doms *Domains) FormerName(host, name, uuid string) (old string, found bool) {
+	doms.inv.mu.RLock()
+	defer doms.inv.mu.RUnlock()
+	if h := doms.inv.hosts[host]; h != nil {
 		for other := range fleet.InOrder(h.vms) {
-			if vm := inv.vms[other]; other != name && vm.Hypervisor == fleet.Libvirt && vm.Domain.UUID == uuid && vm.Attached() {
+			if vm := doms.inv.vms[other]; other != name && vm.Hypervisor == fleet.Libvirt && vm.Domain.UUID == uuid && vm.Attached() {
 				return other, true
 			}
 		}
@@ -100,10 +105,10 @@ func (inv *Inventory) FormerName(host, name, uuid string) (old string, found boo
 
 // restarted lists a host's adopted domains that have ended, and that libvirt now runs there again. A
 // domain of another host is left to an operator, or any host could take a stopped VM's addresses.
-func (inv *Inventory) restarted(h *host) (vms []fleet.VM) {
+func (doms *Domains) restarted(h *host) (vms []fleet.VM) {
 	for _, domain := range h.report.Unmanaged {
-		vm, adopted := inv.recordOf(domain)
-		if state := inv.state(vm); adopted && vm.Host == h.Name && !inv.mayBeReleased(domain) && (state == ferryv1.Stopped || state == ferryv1.Lost) {
+		vm, adopted := doms.recordOf(domain)
+		if state := doms.inv.state(vm); adopted && vm.Host == h.Name && !doms.mayBeReleased(domain) && (state == ferryv1.Stopped || state == ferryv1.Lost) {
 			vms = append(vms, vm)
 		}
 	}
@@ -112,13 +117,13 @@ func (inv *Inventory) restarted(h *host) (vms []fleet.VM) {
 
 // lostInMoves lists a host's domains that were lost in a move which is still open. The host lets libvirt
 // start none of them until the ledger shows that it has no other copy.
-func (inv *Inventory) lostInMoves(h *host) (vms []fleet.VM) {
+func (doms *Domains) lostInMoves(h *host) (vms []fleet.VM) {
 	for _, leftover := range h.report.Leftovers {
-		vm := inv.vms[leftover.Name]
+		vm := doms.inv.vms[leftover.Name]
 		if vm.Hypervisor != fleet.Libvirt || !vm.Move.UnderWay() {
 			continue
 		}
-		if state := inv.state(vm); vm.Host == h.Name && state == ferryv1.Lost || vm.Move.To == h.Name && state == ferryv1.InDoubt {
+		if state := doms.inv.state(vm); vm.Host == h.Name && state == ferryv1.Lost || vm.Move.To == h.Name && state == ferryv1.InDoubt {
 			vms = append(vms, vm)
 		}
 	}
@@ -153,20 +158,30 @@ func (r Report) RunsUnmanaged(name string) bool {
 
 // NoteEdited says that libvirt has started a domain again, and that Ferry has failed to take it back
 // because an interface has changed. Each leader finds that out for itself.
-func (inv *Inventory) NoteEdited(vm fleet.VM) {
-	inv.mu.Lock()
-	defer inv.mu.Unlock()
-	inv.edited[vm.Name] = vm.Sequence
+func (doms *Domains) NoteEdited(vm fleet.VM) {
+	doms.inv.mu.Lock()
+	defer doms.inv.mu.Unlock()
+	doms.edited[vm.Name] = vm.Sequence
 }
 
 // RunsEdited reports whether the domain still runs as NoteEdited was told.
-func (inv *Inventory) RunsEdited(vm fleet.VM) bool {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	return inv.runsEdited(vm)
+func (doms *Domains) RunsEdited(vm fleet.VM) bool {
+	doms.inv.mu.RLock()
+	defer doms.inv.mu.RUnlock()
+	return doms.runsEdited(vm)
 }
 
-func (inv *Inventory) runsEdited(vm fleet.VM) bool {
-	sequence, failed := inv.edited[vm.Name]
-	return failed && sequence == vm.Sequence && inv.hasRestarted(vm)
+func (doms *Domains) runsEdited(vm fleet.VM) bool {
+	sequence, failed := doms.edited[vm.Name]
+	return failed && sequence == vm.Sequence && doms.hasRestarted(vm)
+}
+
+// resized lists the domains that have gained or lost memory while they ran.
+func (doms *Domains) resized(h *host) (vms []fleet.VM) {
+	for _, c := range h.report.Copies {
+		if vm := doms.inv.vms[c.Vm]; vm.Host == h.Name && h.report.PluggedMemory(vm) != vm.Memory && h.report.Asked.After(h.vms[c.Vm]) {
+			vms = append(vms, vm)
+		}
+	}
+	return vms
 }

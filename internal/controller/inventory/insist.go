@@ -13,9 +13,9 @@ import (
 // wait for a host that refuses the connection or is declared down.
 //
 // Once a host has answered, the timeout of an earlier poll does not make the host silent.
-func (inv *Inventory) Insist(ctx context.Context, hosts ...string) {
+func (poller *Poller) Insist(ctx context.Context, hosts ...string) {
 	wait.Do(slices.Compact(slices.Sorted(slices.Values(hosts))), func(name string) {
-		h, _ := inv.Host(name)
+		h, _ := poller.inv.Host(name)
 		limit := insistTimeout
 		switch {
 		case !h.HasAgent():
@@ -26,7 +26,7 @@ func (inv *Inventory) Insist(ctx context.Context, hosts ...string) {
 			limit -= time.Since(h.Report.Failing)
 		}
 		// A connection whose pings go unanswered is closed before the limit.
-		for until := time.Now().Add(limit); inv.ask(ctx, name, max(time.Until(until), statusTimeout)) && time.Now().Before(until); {
+		for until := time.Now().Add(limit); poller.ask(ctx, name, max(time.Until(until), statusTimeout)) && time.Now().Before(until); {
 		}
 	})
 }

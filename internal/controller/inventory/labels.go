@@ -12,7 +12,7 @@ func (inv *Inventory) SetLabels(byHost map[string]fleet.Labels) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	if !maps.Equal(inv.labels, byHost) {
-		inv.labels, inv.feed = byHost, feed{}
+		inv.labels, inv.Views.feed = byHost, feed{}
 		inv.notify()
 	}
 }

@@ -32,7 +32,7 @@ func (inv *Inventory) setRecord(h *host, record fleet.Host) {
 	if h.Name != record.Name || h.Rack != record.Rack {
 		inv.hostOrder.Store(nil)
 	}
-	h.Host, inv.listIsCurrent = record, false
+	h.Host, inv.History.listIsCurrent = record, false
 	h.tally.Store(nil)
 }
 

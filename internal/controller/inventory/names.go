@@ -11,20 +11,25 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// This file finds what an operator has named. Its errors are the API's.
+// Lookup is the part of the inventory that finds what an operator has named. Its errors are the API's.
+type Lookup struct {
+	inv *Inventory
+
+	groupSizes map[string]int // see countGroup
+}
 
 // HostsOf returns the hosts of the places, each once. The empty place is the
 // whole fleet.
-func (inv *Inventory) HostsOf(places ...string) (hosts []Host, err error) {
+func (lookup *Lookup) HostsOf(places ...string) (hosts []Host, err error) {
 	seen, asked := map[string]bool{}, map[string]bool{}
 	for _, place := range places {
 		if asked[place] {
 			continue
 		}
 		asked[place] = true
-		there := inv.Hosts(place)
-		if len(there) == 0 && place != "" {
-			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or rack is named %q; see `ferry host list`", place))
+		there := lookup.inv.Hosts(place)
+		if err := checkIsWhole(place, there); err != nil {
+			return nil, connect.NewError(connect.CodeNotFound, err)
 		}
 		for _, h := range there {
 			if !seen[h.Name] {
@@ -36,11 +41,33 @@ func (inv *Inventory) HostsOf(places ...string) (hosts []Host, err error) {
 	return hosts, nil
 }
 
+// checkIsWhole fails if a place has no hosts, or lacks one that it names. A place that is held
+// outlasts the removal of some of its hosts.
+func checkIsWhole(place string, there []Host) error {
+	isHeld := func(h Host) bool {
+		return slices.ContainsFunc(h.Holds, func(hold fleet.Hold) bool { return hold.Place == place })
+	}
+	if len(fleet.Parts(place)) > fleet.MostJoined {
+		return fmt.Errorf("no place joins more than %d hosts", fleet.MostJoined)
+	}
+	if fleet.IsJoined(place) && !slices.ContainsFunc(there, isHeld) {
+		for _, name := range fleet.Parts(place) {
+			if !slices.Contains(Names(there), name) {
+				return fmt.Errorf("no host is named %q, and only hosts can be joined; see `ferry host list`", name)
+			}
+		}
+	}
+	if len(there) == 0 && place != "" {
+		return fmt.Errorf("no host or rack is named %q; see `ferry host list`", place)
+	}
+	return nil
+}
+
 // VMsNamed finds the VMs that have the names, and those of the groups that have them. No names means all.
-func (inv *Inventory) VMsNamed(names []string) ([]fleet.VM, error) {
+func (lookup *Lookup) VMsNamed(names []string) ([]fleet.VM, error) {
 	own, groups := map[string]bool{}, map[string]bool{}
 	for _, typed := range names {
-		name, isGroup, err := inv.resolve(typed)
+		name, isGroup, err := lookup.resolve(typed)
 		if err != nil {
 			return nil, err
 		} else if isGroup {
@@ -51,9 +78,9 @@ func (inv *Inventory) VMsNamed(names []string) ([]fleet.VM, error) {
 	}
 	among := slices.Sorted(maps.Keys(own))
 	if len(names) == 0 || len(groups) > 0 {
-		among = inv.sortedVMs()
+		among = lookup.inv.sortedVMs()
 	}
-	vms := inv.records(among, func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
+	vms := lookup.inv.records(among, func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
 	if len(names) > 0 && len(vms) == 0 { // they have just been deleted
 		return nil, noSuchVM(names[0])
 	}
@@ -66,9 +93,9 @@ func noSuchVM(name string) error {
 
 // resolve says whether a name is a VM's or a group's. An earlier release, or a restore, can leave a name
 // that is both. Then the operator must say which is meant, as vm/NAME or group/NAME.
-func (inv *Inventory) resolve(typed string) (name string, isGroup bool, err error) {
+func (lookup *Lookup) resolve(typed string) (name string, isGroup bool, err error) {
 	kind, name := path.Split(typed)
-	isVM, isGroup := inv.usesOf(name)
+	isVM, isGroup := lookup.usesOf(name)
 	switch {
 	case kind == "" && isVM && isGroup:
 		return "", false, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("both a VM and a group are named %s\n  try: vm/%[1]s for the VM, or group/%[1]s for the group", name))
@@ -81,33 +108,33 @@ func (inv *Inventory) resolve(typed string) (name string, isGroup bool, err erro
 }
 
 // usesOf does not count a group whose only VM has the group's own name, since both then mean the same.
-func (inv *Inventory) usesOf(name string) (isVM, isGroup bool) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	_, isVM = inv.vms[name]
-	return isVM, inv.groupSizes[name] > 0
+func (lookup *Lookup) usesOf(name string) (isVM, isGroup bool) {
+	lookup.inv.mu.RLock()
+	defer lookup.inv.mu.RUnlock()
+	_, isVM = lookup.inv.vms[name]
+	return isVM, lookup.groupSizes[name] > 0
 }
 
-func (inv *Inventory) countGroup(vm fleet.VM, n int) {
+func (lookup *Lookup) countGroup(vm fleet.VM, n int) {
 	if vm.Group == "" || vm.Group == vm.Name {
 		return
 	}
-	if inv.groupSizes[vm.Group] += n; inv.groupSizes[vm.Group] == 0 {
-		delete(inv.groupSizes, vm.Group)
+	if lookup.groupSizes[vm.Group] += n; lookup.groupSizes[vm.Group] == 0 {
+		delete(lookup.groupSizes, vm.Group)
 	}
 }
 
 // CheckNamesStayClear fails if new VMs would make a name mean both a VM and a group.
-func (inv *Inventory) CheckNamesStayClear(vms []fleet.Spec) error {
+func (lookup *Lookup) CheckNamesStayClear(vms []fleet.Spec) error {
 	isNew := map[string]bool{}
 	for _, vm := range vms {
-		if _, isGroup := inv.usesOf(vm.Name); isGroup {
+		if _, isGroup := lookup.usesOf(vm.Name); isGroup {
 			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("a group is named %s already, and commands could not tell it from the VM; give the VM another name", vm.Name))
 		}
 		isNew[vm.Name] = true
 	}
 	for _, vm := range vms {
-		if isVM, isGroup := inv.usesOf(vm.Group); (isVM || isNew[vm.Group]) && !isGroup && vm.Group != vm.Name {
+		if isVM, isGroup := lookup.usesOf(vm.Group); (isVM || isNew[vm.Group]) && !isGroup && vm.Group != vm.Name {
 			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("a VM is named %s, and commands could not tell it from the group of %s; choose another name with --group", vm.Group, vm.Name))
 		}
 	}

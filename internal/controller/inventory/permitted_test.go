@@ -12,8 +12,8 @@ import (
 func TestAPermitOutranksOneThatTheRecordNeverShowed(t *testing.T) {
 	inv, web := New(nil, nil), fleet.VM{Spec: fleet.Spec{Name: "web"}}
 	inv.apply(ledger.Update{Reset: true, Incarnation: firstIncarnation})
-	inv.NoteRecovery(recovery.State{Incarnation: firstIncarnation, ReservedBefore: 100, Permitted: []recovery.Permitted{{VM: "web", To: "b", Serial: 200}}})
-	if above := inv.AboveForgottenPermits(web).Permit.Serial; above < 200 {
+	inv.History.NoteRecovery(recovery.State{Incarnation: firstIncarnation, ReservedBefore: 100, Permitted: []recovery.Permitted{{VM: "web", To: "b", Serial: 200}}})
+	if above := inv.Permits.AboveForgottenPermits(web).Permit.Serial; above < 200 {
 		t.Errorf("the next permit need only exceed %d, though an earlier leader has issued 200", above)
 	}
 }

@@ -33,21 +33,21 @@ func (p *pulse) end() {
 
 // pollInterval is how long after its last poll the host is due for another. The caller holds
 // inv.mu.
-func (inv *Inventory) pollInterval(h *host) time.Duration {
+func (poller *Poller) pollInterval(h *host) time.Duration {
 	if !h.pulse.beats.Load() || h.pulse.changed.Load() {
 		return pollEvery
 	}
-	return min(max(time.Duration(len(inv.hosts))*time.Second/quietPollsPerSecond, pollEvery), longestPollInterval)
+	return min(max(time.Duration(len(poller.inv.hosts))*time.Second/quietPollsPerSecond, pollEvery), longestPollInterval)
 }
 
 // listen follows a host's heartbeats until their stream ends. It returns at once if another call is
 // already listening.
-func (inv *Inventory) listen(ctx context.Context, name string) {
-	inv.mu.RLock()
-	h, interval := inv.hosts[name], min(max(time.Duration(len(inv.hosts))*time.Second/beatsPerSecond, shortestBeat), longestBeat)
+func (poller *Poller) listen(ctx context.Context, name string) {
+	poller.inv.mu.RLock()
+	h, interval := poller.inv.hosts[name], min(max(time.Duration(len(poller.inv.hosts))*time.Second/beatsPerSecond, shortestBeat), longestBeat)
 	answers := h != nil && h.report.Answered()
-	inv.mu.RUnlock()
-	agent, err := inv.Agent(name)
+	poller.inv.mu.RUnlock()
+	agent, err := poller.inv.Agent(name)
 	if err != nil || !answers || h.pulse.isHeard.Swap(true) {
 		return
 	}
@@ -70,8 +70,8 @@ func (inv *Inventory) listen(ctx context.Context, name string) {
 	)
 	for stream.Receive() {
 		now, wasLate := time.Now(), !overdue.Reset(interval+lateBeat)
-		if wasLate && !last.IsZero() && inv.hasRunSince(last) {
-			go inv.reportGap(h, last.Add(interval), now)
+		if wasLate && !last.IsZero() && poller.hasRunSince(last) {
+			go poller.reportGap(h, last.Add(interval), now)
 		}
 		if wasLate || last.IsZero() || stream.Msg().Digest != digest {
 			h.pulse.changed.Store(true)
@@ -82,18 +82,18 @@ func (inv *Inventory) listen(ctx context.Context, name string) {
 }
 
 // noteStalls records when this controller was frozen or had no processor, until ctx ends.
-func (inv *Inventory) noteStalls(ctx context.Context) {
+func (poller *Poller) noteStalls(ctx context.Context) {
 	for last := time.Now(); wait.For(ctx, stallCheckInterval); last = time.Now() {
 		if time.Since(last) > 2*stallCheckInterval {
-			inv.stalledAt.Store(new(time.Now()))
+			poller.stalledAt.Store(new(time.Now()))
 		}
-		inv.ranAt.Store(new(time.Now()))
+		poller.ranAt.Store(new(time.Now()))
 	}
 }
 
 // hasRunSince reports whether this controller has run without a stall since t, so that a late beat
 // cannot be the controller's own fault.
-func (inv *Inventory) hasRunSince(t time.Time) bool {
-	ran, stalled := inv.ranAt.Load(), inv.stalledAt.Load()
+func (poller *Poller) hasRunSince(t time.Time) bool {
+	ran, stalled := poller.ranAt.Load(), poller.stalledAt.Load()
 	return ran != nil && time.Since(*ran) <= 2*stallCheckInterval && (stalled == nil || stalled.Before(t))
 }

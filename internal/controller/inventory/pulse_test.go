@@ -77,7 +77,7 @@ func TestTheJobsAreShownOnlyWhatHasChanged(t *testing.T) {
 	withRig(t, hosts, vms, func(t *testing.T, r *rig) {
 		time.Sleep(5 * time.Second)
 		in := job.Interest{Follows: func(vm string) bool { return vm == "vm500" }, Watches: func(host, _ string) bool { return host == "h0" }}
-		if v := r.Changes(in); v.Partial || len(v.Fleet) != len(hosts) {
+		if v := r.Views.Changes(in); v.Partial || len(v.Fleet) != len(hosts) {
 			t.Fatalf("the first view has %d hosts", len(v.Fleet))
 		}
 
@@ -85,7 +85,7 @@ func TestTheJobsAreShownOnlyWhatHasChanged(t *testing.T) {
 		r.silence("h501")
 		r.apply(ledger.Update{Incarnation: firstIncarnation, VMs: []fleet.VM{vmOn("h2", "vm1")}, DeletedVMs: []string{"vm3"}})
 		time.Sleep(2 * time.Second)
-		v := r.Changes(in)
+		v := r.Views.Changes(in)
 		wantKeys(t, "the hosts", v.Fleet, "h1", "h2", "h3", "h500", "h501")
 		wantKeys(t, "the VMs", v.VMs, "vm1", "vm500")
 		if fmt.Sprint(v.GoneVMs) != "[vm3]" {
@@ -93,6 +93,6 @@ func TestTheJobsAreShownOnlyWhatHasChanged(t *testing.T) {
 		}
 
 		r.apply(ledger.Update{Reset: true, Incarnation: "restored", Hosts: hosts, VMs: vms})
-		wantKeys(t, "the VMs after a restore", r.Changes(in).VMs, "vm0", "vm500")
+		wantKeys(t, "the VMs after a restore", r.Views.Changes(in).VMs, "vm0", "vm500")
 	})
 }

@@ -69,7 +69,7 @@ func withRig(t *testing.T, hosts []fleet.Host, vms []fleet.VM, test func(*testin
 			}
 			r.says(h.Name, says)
 		}
-		go r.Poll(t.Context(), func(_ context.Context, vm fleet.VM) {
+		go r.Poller.Poll(t.Context(), func(_ context.Context, vm fleet.VM) {
 			r.tableMu.Lock()
 			defer r.tableMu.Unlock()
 			r.reconnected = append(r.reconnected, vm.Name)
@@ -122,7 +122,7 @@ func (r *rig) wantState(vm, want string) {
 func (r *rig) wantBlockers(place string, want ...string) {
 	r.t.Helper()
 	var got []string
-	for _, b := range r.Survey(r.t.Context(), place) {
+	for _, b := range r.Vouching.Survey(r.t.Context(), place) {
 		got = append(got, b.Subject)
 	}
 	if !slices.Equal(got, want) {

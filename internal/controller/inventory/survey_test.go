@@ -132,7 +132,7 @@ func TestAHostOfAnotherRackCannotBlockASurveyByNotAnswering(t *testing.T) {
 
 func TestAHostWhoseRackHasAHostsNameTakesNoVMs(t *testing.T) {
 	withRig(t, []fleet.Host{r0h0, r0h1, hostAt(3, "thief", "r0h0", fleet.TiB)}, nil, func(t *testing.T, r *rig) {
-		if hosts := r.View(job.Scope{Places: []string{"r0h0"}}).Fleet; hosts["thief"].Memory > 0 || hosts["r0h0"].Memory == 0 {
+		if hosts := r.Views.View(job.Scope{Places: []string{"r0h0"}}).Fleet; hosts["thief"].Memory > 0 || hosts["r0h0"].Memory == 0 {
 			t.Errorf("the thief offers %v, and r0h0 %v", hosts["thief"].Memory, hosts["r0h0"].Memory)
 		}
 		r.wantBlockers("r0h0", "thief")

@@ -17,21 +17,21 @@ type tenant struct {
 
 // appearedAt says since when a host that has no news of a VM cannot talk to it, given its next record.
 // A move does not count, since the old host redirects.
-func (inv *Inventory) appearedAt(next fleet.VM) time.Time {
-	old := inv.vms[next.Name]
+func (rt *Routes) appearedAt(next fleet.VM) time.Time {
+	old := rt.inv.vms[next.Name]
 	booted := next.Host != old.Host && next.Move.ID == ""
-	if t := inv.tenants[old.VNI]; t != nil && !booted && old.Virtual == next.Virtual && slices.Equal(old.NICs(), next.NICs()) {
+	if t := rt.tenants[old.VNI]; t != nil && !booted && old.Virtual == next.Virtual && slices.Equal(old.NICs(), next.NICs()) {
 		return t.vms[old.Name]
 	}
 	return time.Now()
 }
 
-func (inv *Inventory) joinTenants(vm fleet.VM, appeared time.Time) {
+func (rt *Routes) joinTenants(vm fleet.VM, appeared time.Time) {
 	for seen := range vm.PerNIC() {
-		if inv.tenants[seen.VNI] == nil {
-			inv.tenants[seen.VNI] = &tenant{vms: map[string]time.Time{}}
+		if rt.tenants[seen.VNI] == nil {
+			rt.tenants[seen.VNI] = &tenant{vms: map[string]time.Time{}}
 		}
-		t := inv.tenants[seen.VNI]
+		t := rt.tenants[seen.VNI]
 		t.vms[vm.Name] = appeared
 		t.changed = time.Now()
 		if appeared.After(t.newest) {
@@ -40,11 +40,11 @@ func (inv *Inventory) joinTenants(vm fleet.VM, appeared time.Time) {
 	}
 }
 
-func (inv *Inventory) leaveTenants(vm fleet.VM) {
+func (rt *Routes) leaveTenants(vm fleet.VM) {
 	for seen := range vm.PerNIC() {
-		if t := inv.tenants[seen.VNI]; t != nil {
+		if t := rt.tenants[seen.VNI]; t != nil {
 			if delete(t.vms, vm.Name); len(t.vms) == 0 {
-				delete(inv.tenants, seen.VNI)
+				delete(rt.tenants, seen.VNI)
 			}
 		}
 	}
@@ -52,31 +52,31 @@ func (inv *Inventory) leaveTenants(vm fleet.VM) {
 
 // RoutesOf returns the routes and the rights of those tenants' VMs that have appeared since a time. As a
 // reflector does, it leaves out a VM that may have moved in a write that the store has lost.
-func (inv *Inventory) RoutesOf(vnis []uint32, since time.Time) (routes []location.Route, rights location.RightList) {
-	return inv.routesOf(vnis, since, false)
+func (rt *Routes) RoutesOf(vnis []uint32, since time.Time) (routes []location.Route, rights location.RightList) {
+	return rt.routesOf(vnis, since, false)
 }
 
 // LastRoutesOf returns the route that the ledger has for each VM of those tenants, even if the VM may have moved on.
-func (inv *Inventory) LastRoutesOf(vnis []uint32) []location.Route {
-	routes, _ := inv.routesOf(vnis, time.Time{}, true)
+func (rt *Routes) LastRoutesOf(vnis []uint32) []location.Route {
+	routes, _ := rt.routesOf(vnis, time.Time{}, true)
 	return routes
 }
 
-func (inv *Inventory) routesOf(vnis []uint32, since time.Time, evenStale bool) (routes []location.Route, rights location.RightList) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	rights = location.RightList{Incarnation: inv.incarnation, Revision: inv.revision}
+func (rt *Routes) routesOf(vnis []uint32, since time.Time, evenStale bool) (routes []location.Route, rights location.RightList) {
+	rt.inv.mu.RLock()
+	defer rt.inv.mu.RUnlock()
+	rights = location.RightList{Incarnation: rt.inv.incarnation, Revision: rt.inv.revision}
 	for _, vni := range vnis {
-		if inv.tenants[vni] == nil || inv.tenants[vni].newest.Before(since) {
+		if rt.tenants[vni] == nil || rt.tenants[vni].newest.Before(since) {
 			continue
 		}
-		for name, appeared := range inv.tenants[vni].vms { // any order
+		for name, appeared := range rt.tenants[vni].vms { // any order
 			if appeared.Before(since) {
 				continue
 			}
-			vm := inv.vms[name]
-			h := inv.hosts[vm.Host]
-			if inv.stale[name] && !evenStale && vm.Hypervisor != fleet.External || !h.Addr.Is4() || inv.hasFalseAddress(h) {
+			vm := rt.inv.vms[name]
+			h := rt.inv.hosts[vm.Host]
+			if rt.inv.stale[name] && !evenStale && vm.Hypervisor != fleet.External || !h.Addr.Is4() || rt.inv.History.hasFalseAddress(h) {
 				continue
 			}
 			for seen := range vm.PerNIC() {
@@ -84,7 +84,9 @@ func (inv *Inventory) routesOf(vnis []uint32, since time.Time, evenStale bool) (
 					routes = append(routes, location.At(seen.NIC, h.Addr, vm.Sequence))
 				}
 			}
-			rights.Rights = append(rights.Rights, location.RightsOf(vm.Spec)...)
+			if !evenStale { // whose caller wants no rights
+				rights.Rights = append(rights.Rights, location.RightsOf(vm.Spec)...)
+			}
 		}
 	}
 	rights.Rights = location.SortRights(rights.Rights)
@@ -92,14 +94,14 @@ func (inv *Inventory) routesOf(vnis []uint32, since time.Time, evenStale bool) (
 }
 
 // HostsOfTenant returns the hosts with agents that run the tenant's VMs or are being sent one, in order.
-func (inv *Inventory) HostsOfTenant(vni uint32) (hosts []string) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	if inv.tenants[vni] == nil {
+func (rt *Routes) HostsOfTenant(vni uint32) (hosts []string) {
+	rt.inv.mu.RLock()
+	defer rt.inv.mu.RUnlock()
+	if rt.tenants[vni] == nil {
 		return nil
 	}
-	for name := range inv.tenants[vni].vms { // any order
-		vm := inv.vms[name]
+	for name := range rt.tenants[vni].vms { // any order
+		vm := rt.inv.vms[name]
 		if !vm.Stopped {
 			hosts = append(hosts, vm.Host)
 		}
@@ -108,7 +110,7 @@ func (inv *Inventory) HostsOfTenant(vni uint32) (hosts []string) {
 		}
 	}
 	slices.Sort(hosts)
-	return slices.DeleteFunc(slices.Compact(hosts), func(name string) bool { return inv.hosts[name] == nil || !inv.hosts[name].HasAgent() })
+	return slices.DeleteFunc(slices.Compact(hosts), func(name string) bool { return rt.inv.hosts[name] == nil || !rt.inv.hosts[name].HasAgent() })
 }
 
 // RouteNeeds says whose routes a host needs.
@@ -120,32 +122,32 @@ type RouteNeeds struct {
 }
 
 // HostsWithoutSessions returns the hosts whose agents say that no reflector keeps them up to date.
-func (inv *Inventory) HostsWithoutSessions() map[string]*RouteNeeds {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
+func (rt *Routes) HostsWithoutSessions() map[string]*RouteNeeds {
+	rt.inv.mu.RLock()
+	defer rt.inv.mu.RUnlock()
 	hosts := map[string]*RouteNeeds{}
 	note := func(needs *RouteNeeds, vm fleet.VM) {
 		for seen := range vm.PerNIC() {
 			if !slices.Contains(needs.Tenants, seen.VNI) {
 				needs.Tenants = append(needs.Tenants, seen.VNI)
 			}
-			if changed := inv.tenants[seen.VNI].changed; changed.After(needs.Changed) {
+			if changed := rt.tenants[seen.VNI].changed; changed.After(needs.Changed) {
 				needs.Changed = changed
 			}
 		}
 	}
-	for name, h := range inv.hosts { // any order
+	for name, h := range rt.inv.hosts { // any order
 		if h.report.Answered() && h.report.NoSession {
 			hosts[name] = &RouteNeeds{AsOf: time.Now()}
 			for vm := range h.vms { // any order
-				note(hosts[name], inv.vms[vm])
+				note(hosts[name], rt.inv.vms[vm])
 			}
 		}
 	}
-	for name := range inv.underWay { // any order
-		if needs := hosts[inv.vms[name].Move.To]; needs != nil {
+	for name := range rt.inv.underWay { // any order
+		if needs := hosts[rt.inv.vms[name].Move.To]; needs != nil {
 			needs.Arrivals++
-			note(needs, inv.vms[name])
+			note(needs, rt.inv.vms[name])
 		}
 	}
 	return hosts

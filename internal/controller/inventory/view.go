@@ -13,17 +13,25 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// Views is the part of the inventory that shows the fleet to jobs, and tells them what has changed.
+type Views struct {
+	inv *Inventory
+
+	feed  feed
+	boots map[string]map[string]boot // by host and VM
+}
+
 // View shows the hosts of the scope's places, and every other host that offers memory, has had
 // VMs or is closed. It shows the scope's VMs and all that are moving, but none that is External.
-func (inv *Inventory) View(scope job.Scope) *job.View {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
+func (views *Views) View(scope job.Scope) *job.View {
+	views.inv.mu.RLock()
+	defer views.inv.mu.RUnlock()
 	v := job.NewView()
-	vms := inv.showPlaces(v, scope.Places)
-	for name := range inv.hosts {
-		inv.showHost(v, name, nil)
+	vms := views.showPlaces(v, scope.Places)
+	for name := range views.inv.hosts {
+		views.showHost(v, name, nil)
 	}
-	inv.showVMs(v, slices.AppendSeq(append(vms, scope.VMs...), maps.Keys(inv.underWay)), scope.Destinations)
+	views.showVMs(v, slices.AppendSeq(append(vms, scope.VMs...), maps.Keys(views.inv.underWay)), scope.Destinations)
 	return v
 }
 
@@ -63,33 +71,33 @@ func (r *Report) saysSameOfVMs(earlier Report) bool {
 }
 
 // ChangeAll makes the next call of Changes show everything.
-func (inv *Inventory) ChangeAll() {
-	defer inv.notify()
-	inv.mu.Lock()
-	defer inv.mu.Unlock()
-	inv.feed = feed{}
+func (views *Views) ChangeAll() {
+	defer views.inv.notify()
+	views.inv.mu.Lock()
+	defer views.inv.mu.Unlock()
+	views.feed = feed{}
 }
 
 // Changes is View, for what has changed since its last call and for what is asked for besides. It is for one caller.
-func (inv *Inventory) Changes(in job.Interest) *job.View {
-	inv.mu.RLock() // no other reader uses the feed
-	defer inv.mu.RUnlock()
-	changed := inv.feed
-	inv.feed = feed{map[string]bool{}, map[string]bool{}, trust{len(inv.stale) > 0, inv.isIntact(), inv.history.Recovering(), inv.history.EverForgot(), len(inv.trueAddrs)}}
+func (views *Views) Changes(in job.Interest) *job.View {
+	views.inv.mu.RLock() // no other reader uses the feed
+	defer views.inv.mu.RUnlock()
+	changed := views.feed
+	views.feed = feed{map[string]bool{}, map[string]bool{}, trust{len(views.inv.stale) > 0, views.inv.Vouching.isIntact(), views.inv.History.history.Recovering(), views.inv.History.history.EverForgot(), len(views.inv.History.trueAddrs)}}
 	v := job.NewView()
-	if v.Partial = changed.hosts != nil && changed.trust == inv.feed.trust; !v.Partial {
-		changed = feed{hosts: map[string]bool{}, vms: inv.underWay}
+	if v.Partial = changed.hosts != nil && changed.trust == views.feed.trust; !v.Partial {
+		changed = feed{hosts: map[string]bool{}, vms: views.inv.underWay}
 	}
 	if in.AllHosts || !v.Partial {
-		in.Hosts = slices.Collect(maps.Keys(inv.hosts))
+		in.Hosts = slices.Collect(maps.Keys(views.inv.hosts))
 	}
 	for _, name := range in.Hosts {
 		changed.noteHost(name, !v.Partial)
 	}
-	vms := slices.AppendSeq(append(inv.showPlaces(v, in.Places), in.VMs...), maps.Keys(changed.vms))
+	vms := slices.AppendSeq(append(views.showPlaces(v, in.Places), in.VMs...), maps.Keys(changed.vms))
 	for name, withVMs := range changed.hosts {
-		inv.showHost(v, name, in.Watches)
-		if h := inv.hosts[name]; h != nil && withVMs {
+		views.showHost(v, name, in.Watches)
+		if h := views.inv.hosts[name]; h != nil && withVMs {
 			watched := in.Watches(name, h.Rack)
 			for vm := range h.vms {
 				if watched || in.Follows(vm) {
@@ -98,12 +106,12 @@ func (inv *Inventory) Changes(in job.Interest) *job.View {
 			}
 		}
 	}
-	inv.showVMs(v, vms, in.Destinations)
+	views.showVMs(v, vms, in.Destinations)
 	return v
 }
 
 // showPlaces shows the hosts of some places, and names their VMs.
-func (inv *Inventory) showPlaces(v *job.View, places []string) (vms []string) {
+func (views *Views) showPlaces(v *job.View, places []string) (vms []string) {
 	if len(places) == 0 {
 		return nil
 	}
@@ -111,62 +119,69 @@ func (inv *Inventory) showPlaces(v *job.View, places []string) (vms []string) {
 	for _, place := range places {
 		wanted[place] = true
 	}
-	for name, h := range inv.hosts {
+	for name, h := range views.inv.hosts {
 		if (wanted[name] || wanted[h.Rack]) && h.HasAgent() {
-			inv.show(h, v)
+			views.show(h, v)
 			vms = slices.AppendSeq(vms, maps.Keys(h.vms))
-			v.Unmanaged[name] = inv.unmanaged(h)
+			v.Unmanaged[name] = views.inv.Domains.unmanaged(h)
 		}
 	}
 	return vms
 }
 
 // showHost shows a host, unless no job could have a use for it. watches may be nil.
-func (inv *Inventory) showHost(v *job.View, name string, watches func(host, rack string) bool) {
-	switch h := inv.hosts[name]; {
+func (views *Views) showHost(v *job.View, name string, watches func(host, rack string) bool) {
+	switch h := views.inv.hosts[name]; {
 	case v.Fleet[name] != nil:
-	case h != nil && h.HasAgent() && (h.Memory > 0 || h.heldVMs || h.Cordoned || len(inv.missingHolds(h)) > 0 || watches != nil && watches(name, h.Rack)):
-		inv.show(h, v)
+	case h != nil && h.HasAgent() && (h.Memory > 0 || h.heldVMs || h.Cordoned || len(views.inv.Holds.missingHolds(h)) > 0 || watches != nil && watches(name, h.Rack)):
+		views.show(h, v)
 	default:
 		v.GoneHosts = append(v.GoneHosts, name)
 	}
 }
 
-func (inv *Inventory) showVMs(v *job.View, names []string, destinations map[string]string) {
-	inv.showRestarts(v)
-	inv.showBoots(v, time.Now())
-	unheard := sync.OnceValue(inv.firstUnvouched)
+func (views *Views) showVMs(v *job.View, names []string, destinations map[string]string) {
+	views.inv.Work.show(v)
+	views.showBoots(v, time.Now())
+	unheard, silentPlaces := sync.OnceValue(views.inv.Vouching.firstUnvouched), map[string]string{}
 	for _, name := range names {
 		if _, shown := v.VMs[name]; shown {
 			continue
 		}
-		if to, moves := destinations[name]; moves && inv.hosts[to] != nil {
-			report := &inv.hosts[to].report
+		if to, moves := destinations[name]; moves && views.inv.hosts[to] != nil {
+			report := &views.inv.hosts[to].report
 			held := report.CopyOf(name)
 			v.Destinations[name] = attempt.Destination{
 				Silent: report.Silent(), HasCopy: held != nil, Gate: fleet.Gate(held.GetGate()), Discarded: report.Discarded, PolledAt: report.Asked,
 			}
 		}
-		vm, known := inv.vms[name]
+		vm, known := views.inv.vms[name]
 		if !known || vm.Hypervisor == fleet.External {
 			v.GoneVMs = append(v.GoneVMs, name)
 			continue
 		}
-		described := inv.describe(vm)
-		if inv.needsEveryReport(vm) {
+		described := views.inv.describe(vm)
+		if views.inv.History.needsEveryReport(vm) {
 			described.MayRunOn = unheard().Name
 		} else {
-			described.MayRunOn = inv.unheardDestination(vm)
+			described.MayRunOn = views.inv.Permits.unheardDestination(vm)
 		}
-		described.PoweredOff = inv.isFenced(vm.Host) && !vm.Move.UnderWay()
+		if host := described.MayRunOn; host != "" {
+			if silentPlaces[host] == "" {
+				silentPlaces[host] = views.inv.silentPlaceOf(host)
+			}
+			described.MayRunIn = silentPlaces[host]
+		}
+		described.HostIsFenced = views.inv.Vouching.isFenced(vm.Host)
+		described.PoweredOff = described.HostIsFenced && !vm.Move.UnderWay()
 		v.VMs[name] = described
 	}
 }
 
-func (inv *Inventory) show(h *host, v *job.View) {
+func (views *Views) show(h *host, v *job.View) {
 	shown := &plan.Host{Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups, In: h.report.TenantIn, Out: h.report.TenantOut, CutOff: h.report.CutOff}
-	shown.LinkMTU, shown.Labels = h.report.LinkMTU, inv.labels[h.Name]
-	shown.Residents, shown.LacksVectorCodecs = h.residents, h.report.LacksVectorCodecs
+	shown.LinkMTU, shown.Labels = h.report.LinkMTU, views.inv.labels[h.Name]
+	shown.Residents, shown.LacksVectorCodecs = views.inv.withoutHeld(h.residents), h.report.LacksVectorCodecs
 	v.Fleet[h.Name] = shown
 	if h.report.Silent() {
 		shown.Silent = true
@@ -176,20 +191,20 @@ func (inv *Inventory) show(h *host, v *job.View) {
 		shown.LacksRoutes = true
 		v.SilentSince[h.Name] = h.report.LacksRoutes
 	}
-	if inv.unsure(h) {
+	if views.inv.Vouching.unsure(h) {
 		shown.Silent = true
 		shown.LacksRoutes = false // which would let it send
 		v.Unsure[h.Name] = Unheard(h.Name)
 	}
 	if h.forgotten {
 		v.Forgotten[h.Name] = true
-	} else if missing := inv.missingHolds(h); len(missing) > 0 {
+	} else if missing := views.inv.Holds.missingHolds(h); len(missing) > 0 {
 		v.LostHolds[h.Name] = missing
 	}
-	if rack := h.report.RefusedRack; rack != "" && rack != h.Rack && inv.history.EverForgot() {
+	if rack := h.report.RefusedRack; rack != "" && rack != h.Rack && views.inv.History.history.EverForgot() {
 		shown.Memory = 0 // its record may be from a backup, and the host in a rack that is being drained
 	}
-	if namesake := inv.hosts[h.Rack]; namesake != nil && namesake.Name != "" {
+	if namesake := views.inv.hosts[h.Rack]; namesake != nil && namesake.Name != "" {
 		shown.Memory = 0 // or it would take the VMs that are sent to that host
 	}
 }

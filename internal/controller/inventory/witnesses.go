@@ -42,10 +42,10 @@ func (h Host) mayWitness() bool { return h.HasAgent() && !h.Down && !h.Report.Si
 // nextHops gathers the addresses that the witnesses' routes lead to, each with a witness
 // that said so. One outside the place that does not answer is replaced once, or it could
 // hold up every other rack's drain.
-func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[string]string, witnesses []Host, unheard []*ferryv1.Blocker) {
-	hosts := inv.Hosts("")
+func (rt *Routes) nextHops(ctx context.Context, place string) (hops map[string]string, witnesses []Host, unheard []*ferryv1.Blocker) {
+	hosts := rt.inv.Hosts("")
 	witnesses = hostsToSample(hosts, place)
-	answers := inv.readRoutes(ctx, witnesses, nil)
+	answers := rt.readRoutes(ctx, witnesses, nil)
 	replaceable := func(h Host) bool {
 		answer, asked := answers[h.Name]
 		return asked && answer == nil && !plan.In(h.Host, place)
@@ -54,7 +54,7 @@ func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[stri
 		// With nobody to take its place, the witness may be the only host that has not rebooted.
 		if others := hostsToSample(slices.DeleteFunc(hosts, replaceable), place); len(others) == len(witnesses) {
 			witnesses = others
-			answers = inv.readRoutes(ctx, witnesses, nil)
+			answers = rt.readRoutes(ctx, witnesses, nil)
 		}
 	}
 
@@ -67,9 +67,9 @@ func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[stri
 			hops[addr] = h.Name
 		}
 	}
-	state := inv.Recovery()
+	state := rt.inv.History.Recovery()
 	for _, vacated := range state.Vacated {
-		if addr := vacated.String(); hops[addr] != "" && (!state.EverForgot() || inv.areLeftOver(ctx, witnesses, addr)) {
+		if addr := vacated.String(); hops[addr] != "" && (!state.EverForgot() || rt.areLeftOver(ctx, witnesses, addr)) {
 			delete(hops, addr)
 		}
 	}
@@ -79,9 +79,9 @@ func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[stri
 // areLeftOver reports whether each route to an address that a host has left is that of a VM in the
 // ledger, and no later than its record. A forgotten host may have taken the address since, but any
 // VM that has come to that host has no record, or has a higher sequence.
-func (inv *Inventory) areLeftOver(ctx context.Context, witnesses []Host, addr string) bool {
+func (rt *Routes) areLeftOver(ctx context.Context, witnesses []Host, addr string) bool {
 	recorded := map[fleet.NIC]uint32{}
-	for _, answer := range inv.readRoutes(ctx, witnesses, []string{addr}) { // any order
+	for _, answer := range rt.readRoutes(ctx, witnesses, []string{addr}) { // any order
 		if answer == nil {
 			return false
 		}
@@ -90,7 +90,7 @@ func (inv *Inventory) areLeftOver(ctx context.Context, witnesses []Host, addr st
 		}
 	}
 	var nics []fleet.NIC
-	for _, vm := range inv.VMs(func(vm fleet.VM) bool {
+	for _, vm := range rt.inv.VMs(func(vm fleet.VM) bool {
 		return slices.ContainsFunc(vm.NICs(), func(nic fleet.NIC) bool { _, has := recorded[fleet.NIC{VNI: nic.VNI, MAC: nic.MAC}]; return has })
 	}) {
 		for _, nic := range vm.NICs() {
@@ -98,7 +98,7 @@ func (inv *Inventory) areLeftOver(ctx context.Context, witnesses []Host, addr st
 			recorded[key], nics = vm.Sequence, append(nics, key)
 		}
 	}
-	tables := inv.readSequences(ctx, witnesses, nics)
+	tables := rt.readSequences(ctx, witnesses, nics)
 	for _, table := range tables {
 		for i, nic := range nics {
 			if table[i] > recorded[nic] {
@@ -110,13 +110,13 @@ func (inv *Inventory) areLeftOver(ctx context.Context, witnesses []Host, addr st
 }
 
 // readRoutes returns each host's answer, which is nil if none came.
-func (inv *Inventory) readRoutes(ctx context.Context, hosts []Host, routesTo []string) map[string]*agentv1.NextHopsResponse {
+func (rt *Routes) readRoutes(ctx context.Context, hosts []Host, routesTo []string) map[string]*agentv1.NextHopsResponse {
 	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
 	defer cancel()
 	answers := make([]*agentv1.NextHopsResponse, len(hosts))
 	var asks sync.WaitGroup
 	for i, h := range hosts {
-		agent, err := inv.Agent(h.Name)
+		agent, err := rt.inv.Agent(h.Name)
 		if err != nil {
 			continue
 		}
@@ -138,19 +138,19 @@ func (inv *Inventory) readRoutes(ctx context.Context, hosts []Host, routesTo []s
 // ledger account for every route to their address. If such hosts were not believed, every
 // dead host would hold up the drains of all other racks. A route that is left over belongs to
 // a VM that the store has forgotten, so its host's address has been taken.
-func (inv *Inventory) explainRoutes(ctx context.Context, witnesses []Host, hops map[string]string, unheard func(Host) bool) (believed map[string]bool) {
+func (rt *Routes) explainRoutes(ctx context.Context, witnesses []Host, hops map[string]string, unheard func(Host) bool) (believed map[string]bool) {
 	believed = map[string]bool{}
 	claimants := map[string][]string{} // by address
 	nics := map[string]map[routeKey]bool{}
-	for _, h := range inv.Hosts("") {
+	for _, h := range rt.inv.Hosts("") {
 		if addr := h.Addr.String(); h.HasAgent() && unheard(h) && hops[addr] != "" {
-			nics[h.Name] = inv.nicsOn(h.Name)
+			nics[h.Name] = rt.nicsOn(h.Name)
 			claimants[addr] = append(claimants[addr], h.Name)
 			believed[h.Name] = len(nics[h.Name]) > 0
 		}
 	}
 	for addrs := range slices.Chunk(slices.Sorted(maps.Keys(claimants)), addressesDetailedAtOnce) {
-		answers := inv.readRoutes(ctx, witnesses, addrs)
+		answers := rt.readRoutes(ctx, witnesses, addrs)
 		for _, answer := range answers {
 			if answer == nil {
 				return nil
@@ -171,22 +171,22 @@ type routeKey struct {
 }
 
 // nicsOn has the VMs that the ledger gives to a host, or is moving there.
-func (inv *Inventory) nicsOn(host string) map[routeKey]bool {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
+func (rt *Routes) nicsOn(host string) map[routeKey]bool {
+	rt.inv.mu.RLock()
+	defer rt.inv.mu.RUnlock()
 	nics := map[routeKey]bool{}
 	add := func(vm fleet.VM) {
 		for _, nic := range vm.NICs() {
 			nics[routeKey{nic.VNI, nic.MAC}] = true
 		}
 	}
-	if h := inv.hosts[host]; h != nil {
+	if h := rt.inv.hosts[host]; h != nil {
 		for name := range h.vms {
-			add(inv.vms[name])
+			add(rt.inv.vms[name])
 		}
 	}
-	for name := range inv.underWay {
-		if vm := inv.vms[name]; vm.Move.To == host {
+	for name := range rt.inv.underWay {
+		if vm := rt.inv.vms[name]; vm.Move.To == host {
 			add(vm)
 		}
 	}
@@ -194,9 +194,9 @@ func (inv *Inventory) nicsOn(host string) map[routeKey]bool {
 }
 
 // pastWitnesses picks a few of the hosts whose tables are older than the store.
-func (inv *Inventory) pastWitnesses() []Host {
-	incarnation := inv.Incarnation()
-	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool {
+func (rt *Routes) pastWitnesses() []Host {
+	incarnation := rt.inv.Incarnation()
+	hosts := slices.DeleteFunc(rt.inv.Hosts(""), func(h Host) bool {
 		return !h.mayWitness() || h.Report.RoutesSince == "" || h.Report.RoutesSince == incarnation
 	})
 	picked := make([]Host, min(len(hosts), tablesSampled))
@@ -208,14 +208,14 @@ func (inv *Inventory) pastWitnesses() []Host {
 
 // UnclaimedRoutesTo returns the routes that lead to one of the addresses, by most of the past witnesses
 // that answer, and have the MAC of a record that no host has claimed. It leaves out their sequences.
-func (inv *Inventory) UnclaimedRoutesTo(ctx context.Context, addrs []string) (routes []location.Route, err error) {
-	unclaimed := inv.VMs(func(vm fleet.VM) bool { return inv.stale[vm.Name] })
+func (rt *Routes) UnclaimedRoutesTo(ctx context.Context, addrs []string) (routes []location.Route, err error) {
+	unclaimed := rt.inv.VMs(func(vm fleet.VM) bool { return rt.inv.stale[vm.Name] })
 	if len(unclaimed) == 0 {
 		return nil, nil
 	}
-	hosts, answered := inv.pastWitnesses(), 0
+	hosts, answered := rt.pastWitnesses(), 0
 	leadsTo := map[routeKey][]string{}
-	for _, answer := range fleet.InOrder(inv.readRoutes(ctx, hosts, addrs)) {
+	for _, answer := range fleet.InOrder(rt.readRoutes(ctx, hosts, addrs)) {
 		if answer != nil {
 			answered++
 		}
@@ -238,16 +238,16 @@ func (inv *Inventory) UnclaimedRoutesTo(ctx context.Context, addrs []string) (ro
 
 // PastSequences asks the past witnesses for the sequences of these NICs' routes. It returns a list
 // for each that has answered, with zero for no route.
-func (inv *Inventory) PastSequences(ctx context.Context, nics []fleet.NIC) (tables [][]uint32, err error) {
-	hosts := inv.pastWitnesses()
-	if tables = inv.readSequences(ctx, hosts, nics); len(tables) == 0 && len(hosts) > 0 {
+func (rt *Routes) PastSequences(ctx context.Context, nics []fleet.NIC) (tables [][]uint32, err error) {
+	hosts := rt.pastWitnesses()
+	if tables = rt.readSequences(ctx, hosts, nics); len(tables) == 0 && len(hosts) > 0 {
 		return nil, fmt.Errorf("%s has not shown its routes", hosts[0].Name)
 	}
 	return tables, nil
 }
 
 // readSequences returns a list for each host that has answered.
-func (inv *Inventory) readSequences(ctx context.Context, hosts []Host, nics []fleet.NIC) (tables [][]uint32) {
+func (rt *Routes) readSequences(ctx context.Context, hosts []Host, nics []fleet.NIC) (tables [][]uint32) {
 	request := &agentv1.SequencesRequest{}
 	for _, nic := range nics {
 		request.Routes = append(request.Routes, &agentv1.Route{Vni: nic.VNI, Mac: nic.MAC[:]})
@@ -257,7 +257,7 @@ func (inv *Inventory) readSequences(ctx context.Context, hosts []Host, nics []fl
 	answers := make([][]uint32, len(hosts))
 	var asks sync.WaitGroup
 	for i := range answers {
-		agent, err := inv.Agent(hosts[i].Name)
+		agent, err := rt.inv.Agent(hosts[i].Name)
 		if err != nil {
 			continue
 		}

@@ -166,3 +166,9 @@ func await(ctx, term context.Context, done <-chan struct{}) error {
 		return errDeposed
 	}
 }
+
+// HostsAwaited is job.State.HostsAwaited.
+func (r *Runner) HostsAwaited() (own, unheard map[string]string) {
+	r.with(func(s *job.State, _ time.Time) { own, unheard = s.HostsAwaited() })
+	return own, unheard
+}

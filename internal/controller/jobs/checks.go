@@ -18,7 +18,7 @@ import (
 // VMs that could not be moved. A job does not wait for a source that is silent, so its
 // history is brought up to date here.
 func (r *Runner) collectChecks() {
-	damaged := r.fleet.Damaged()
+	damaged := r.fleet.Reports.Damaged()
 	r.events.NoteDamaged(damaged)
 	r.with(func(s *job.State, _ time.Time) {
 		doubts := map[string]doubt{}

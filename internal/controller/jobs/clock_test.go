@@ -21,7 +21,7 @@ func (s *stage) lead() {
 	ctx, end := context.WithCancel(s.t.Context())
 	terms := make(chan context.Context)
 	go s.ledger.Lead(ctx, ledger.Leader{Name: "controller0"}, func(term context.Context) {
-		s.fleet.TakeOverClock(term)
+		s.fleet.Clock.TakeOverClock(term)
 		terms <- term
 		<-term.Done()
 	})
@@ -40,14 +40,12 @@ func (s *stage) silenceAll(silent bool) {
 // putClocksBack does so as far as a controller could tell: the hosts and the store have the time further ahead.
 func (s *stage) putClocksBack(by time.Duration) {
 	s.with(func() { s.ahead = &by })
-	s.store.mu.Lock()
-	defer s.store.mu.Unlock()
-	s.store.ahead = by
+	s.store.SetUptimeAhead(by)
 }
 
 // leadByTheStoresUptime begins a term whose heartbeats have it.
 func (s *stage) leadByTheStoresUptime() {
-	s.store.reboot()
+	s.store.Reboot()
 	s.lead()
 	time.Sleep(time.Second)
 }
@@ -65,7 +63,7 @@ func TestNoVMMovesAfterADeadlineThatALeaderLearnsOfLate(t *testing.T) {
 	for step, outcome := range map[time.Duration]string{time.Hour: ferryv1.Partial, 0: ferryv1.Drained} {
 		t.Run(step.String(), func(t *testing.T) {
 			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
-				s.await("the hosts have been asked the time", s.fleet.HasClock)
+				s.await("the hosts have been asked the time", s.fleet.Clock.HasClock)
 				s.silenceAll(true)
 				s.with(func() { s.dead["r1h0"] = false })
 				time.Sleep(5 * time.Second)
@@ -119,7 +117,7 @@ func TestAJobOutlastsClocksThatArePutForwardWhileNobodyCanTellTheTime(t *testing
 				time.Sleep(2 * time.Minute) // by the controllers' clocks, but not by the hosts'
 				s.putClocksBack(-2 * time.Minute)
 				if rebooted {
-					s.store.reboot()
+					s.store.Reboot()
 				}
 				for range 2 { // the first leader hands its doubt on
 					s.lead()
@@ -150,7 +148,7 @@ func TestAJobEndsOnceItsDeadlineHasSurelyPassedThoughNoHostAnswers(t *testing.T)
 				s.depose()
 				time.Sleep(2 * time.Minute)
 				if rebooted {
-					s.store.reboot()
+					s.store.Reboot()
 				}
 				s.lead()
 				time.Sleep(limit)
@@ -195,7 +193,7 @@ func TestAnOrderByAGuessKeepsItsDeadlineIfALeaderLearnsTheTimeAndSavesNothing(t 
 		ctx, end := context.WithTimeout(t.Context(), 5*time.Second)
 		defer end()
 		s.ledger.Lead(ctx, ledger.Leader{Name: "controller0"}, func(term context.Context) {
-			s.fleet.TakeOverClock(term)
+			s.fleet.Clock.TakeOverClock(term)
 			<-term.Done()
 		})
 		s.lead()
@@ -208,7 +206,7 @@ func TestAnOrderByAClockThatTheStoreHasCarriedIsNotByAGuess(t *testing.T) {
 		s.leadByTheStoresUptime()
 		s.orderByAGuess(s.lead)
 		s.putClocksBack(time.Hour)
-		s.store.reboot()
+		s.store.Reboot()
 		s.silenceAll(false)
 		s.lead()
 		s.expectTimeLeft("drain", time.Hour)
@@ -223,7 +221,7 @@ func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore(t *test
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.orderByAGuess(s.leadByTheStoresUptime)
 		s.putClocksBack(time.Hour)
-		s.store.reboot()
+		s.store.Reboot()
 		s.silenceAll(false)
 		s.lead()
 		job, err := s.Get("drain")
@@ -244,7 +242,7 @@ func TestAJobKeepsItsDeadlineThroughAStepAndARebootOfTheStoreAndAllHostsButOne(t
 		s.submit(&ferryv1.Order{Id: "drain", Drain: "r0", Deadline: durationpb.New(2 * time.Hour)})
 		s.depose()
 		s.putClocksBack(time.Hour)
-		s.store.reboot()
+		s.store.Reboot()
 		s.with(func() {
 			s.timeless = map[string]bool{}
 			for _, host := range hostNames[1:] {
@@ -279,7 +277,7 @@ func TestAMoveFinishesUnderANewLeaderThatReachesOnlyItsSource(t *testing.T) {
 	for step, outcome := range map[time.Duration]string{0: ferryv1.Committed, time.Hour: ferryv1.Aborted} {
 		t.Run(step.String(), func(t *testing.T) {
 			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
-				s.await("the hosts have been asked the time", s.fleet.HasClock)
+				s.await("the hosts have been asked the time", s.fleet.Clock.HasClock)
 				s.with(func() { s.late = map[string]*agentv1.SendRequest{} })
 				s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
 				var order *agentv1.SendRequest

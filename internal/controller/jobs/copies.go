@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/diskmove"
 	"github.com/tallowmere/ferry/internal/controller/diskqueue"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -14,21 +15,10 @@ import (
 // This file gives the copies of stopped and restarted VMs' local disks their turns, as the
 // state's diskqueue.Queue decides.
 
-// Turns are the turns of one copy. Leave must be called once the copy has ended or failed.
-type Turns interface {
-	// Await waits for the next turn, and returns the copy's rate. The context ends with the
-	// turn, and its cause is ErrYield if the copy is to go on in a later turn.
-	Await(ctx context.Context) (turn context.Context, rate fleet.Rate, err error)
-	Leave()
-}
-
-// ErrYield ends a turn because the copy's cap has changed, or a restart needs its hosts.
-var ErrYield = errors.New("the copy has given up its turn")
-
 // errHeld is why a job keeps a copy from beginning, or stops it. The job's next turn decides what follows.
 var errHeld = errors.New("the job has ended, or is paused")
 
-// queuedCopy implements Turns.
+// queuedCopy implements diskmove.Turns.
 type queuedCopy struct {
 	runner  *Runner
 	job     *job.Job
@@ -40,12 +30,12 @@ type queuedCopy struct {
 func (r *Runner) turnsOf(j *job.Job, vm fleet.VM, to string) *queuedCopy {
 	source, _ := r.fleet.Host(vm.Host)
 	destination, _ := r.fleet.Host(to)
-	c := diskqueue.Copy{VM: vm.Name, From: vm.Host, To: to, Job: j, Link: min(source.Link, destination.Link)}
+	c := diskqueue.Copy{VM: vm.Name, From: vm.Host, To: to, Job: j, Link: source.CopyLinkTo(&destination.Host)}
 	return &queuedCopy{runner: r, job: j, copy: c, endTurn: func() {}}
 }
 
 // TurnsOfRestart returns the turns of the copy that a job's restart makes once its VM is off.
-func (r *Runner) TurnsOfRestart(jobID string, vm fleet.VM, to string, size job.DiskSize) Turns {
+func (r *Runner) TurnsOfRestart(jobID string, vm fleet.VM, to string, size job.DiskSize) diskmove.Turns {
 	q := r.turnsOf(r.jobOfRestart(jobID), vm, to)
 	q.copy.Restart, q.copy.Size = true, size.All
 	return q
@@ -112,7 +102,7 @@ func (q *queuedCopy) watchTurn(ctx context.Context) context.Context {
 				if !q.copy.Restart && q.job.Outcome != "" {
 					stop(errHeld)
 				} else if s.Copies.MustYield(q.place) {
-					stop(ErrYield)
+					stop(diskmove.ErrYield)
 				}
 			})
 		}

@@ -11,8 +11,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/diskmove"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/preflight"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -61,7 +63,7 @@ func (r *Runner) awaitSourcesOfDisks(draft *job.Job) {
 			if silent && (host.Down || time.Since(host.Report.Failing) > agentRestartTime) || asked && (!silent || !wait.For(ctx, tick)) {
 				return
 			}
-			r.fleet.Ask(ctx, name)
+			r.fleet.Poller.Ask(ctx, name)
 		}
 	})
 }
@@ -79,7 +81,7 @@ func (r *Runner) askOfStoppedDisks(pending *job.Admission, draft *job.Job) {
 	var scope job.Scope
 	scope.Include(draft)
 	byHost := map[string][]string{}
-	for name, vm := range fleet.InOrder(r.fleet.View(scope).VMs) {
+	for name, vm := range fleet.InOrder(r.fleet.Views.View(scope).VMs) {
 		if vm.IsShutDown() && vm.DisksID() != "" && (draft.IsDrain() && draft.Has(vm.Host) || draft.IsReturn() && draft.ByVM[name] != nil) {
 			byHost[vm.Host] = append(byHost[vm.Host], name)
 		}
@@ -109,14 +111,14 @@ func (r *Runner) tryStoppedDisks(draft *job.Job, vms []string) {
 	for len(vms) > 0 {
 		var offers []job.Reassign
 		r.with(func(s *job.State, _ time.Time) {
-			offers, vms = draft.OffersToTry(vms, r.fleet.View(s.ScopeToPlan(draft)))
+			offers, vms = draft.OffersToTry(vms, r.fleet.Views.View(s.ScopeToPlan(draft)))
 		})
 		wait.Do(offers, func(a job.Reassign) {
-			err := r.reassign(ctx, a.VM, a.To, Terms{DryRun: true})
+			err := r.reassign(ctx, a.VM, a.To, diskmove.Terms{DryRun: true})
 			if err == nil {
 				return
 			}
-			if !errors.Is(err, ErrMustStay) && !errors.Is(err, ErrUnfitHost) {
+			if !errors.Is(err, preflight.ErrMustStay) && !errors.Is(err, preflight.ErrUnfitHost) {
 				err = fmt.Errorf("the VM is stopped, and the dry run could not check its local disks: %w", err)
 			}
 			r.with(func(*job.State, time.Time) {

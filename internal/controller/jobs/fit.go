@@ -63,7 +63,7 @@ func marshalToFit(record proto.Message) ([]byte, error) {
 				part.Reason = shorten(part.Reason)
 				part.Rounds = nil
 			case *ferryv1.Blocker:
-				part.Reason = shorten(part.Reason)
+				part.Reason, part.Detail = shorten(part.Reason), shorten(part.Detail)
 			}
 		}
 		return nil

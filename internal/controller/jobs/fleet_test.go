@@ -32,6 +32,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -45,7 +46,7 @@ type stage struct {
 	*jobs.Runner
 	t         *testing.T
 	authority *pki.Authority
-	store     *memoryStore
+	store     *storetest.Memory
 	ledger    *ledger.Client
 	fleet     *inventory.Inventory
 	agents    map[string]*http.Client
@@ -99,7 +100,7 @@ func onStage(t *testing.T, vms map[string]string, test func(*testing.T, *stage))
 }
 
 func newStage(t *testing.T, vms map[string]string) *stage {
-	s := &stage{t: t, store: newMemoryStore(), dead: map[string]bool{}, learned: map[string][]fleet.MAC{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
+	s := &stage{t: t, store: storetest.NewMemory(), dead: map[string]bool{}, learned: map[string][]fleet.MAC{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
 	close(s.gate)
 	var err error
 	s.authority, err = pki.NewAuthority()
@@ -144,7 +145,7 @@ func (s *stage) startController() {
 		return agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort))
 	})
 	go s.fleet.Run(s.t.Context())
-	go s.fleet.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
+	go s.fleet.Poller.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
 	s.elect()
 }
 

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -21,6 +22,9 @@ import (
 // healthPrefix begins the key of a host's record. A host that has not failed has none.
 const healthPrefix = "health/"
 
+// ratePrefix begins the key of a link that a job has found slow.
+const ratePrefix = "rate/"
+
 // loadHealth skips a damaged record, which the host's next failure replaces.
 func (r *Runner) loadHealth() error {
 	documents, err := r.ledger.Documents(r.term, healthPrefix)
@@ -29,7 +33,13 @@ func (r *Runner) loadHealth() error {
 			r.health.Restore(strings.TrimPrefix(d.Key, healthPrefix), shifted(record, -ledger.Ahead(r.term)), time.Now())
 		}
 	}
-	return err
+	rates, errRates := r.ledger.Documents(r.term, ratePrefix)
+	for _, d := range rates {
+		if record := (&ferryv1.MeasuredRate{}); proto.Unmarshal(d.Value, record) == nil {
+			r.health.RestoreRate(record)
+		}
+	}
+	return cmp.Or(err, errRates)
 }
 
 func (r *Runner) saveHealth() {
@@ -37,6 +47,9 @@ func (r *Runner) saveHealth() {
 	r.with(func(_ *job.State, now time.Time) {
 		for host, record := range r.health.TakeChanged(now) {
 			messages[healthPrefix+host] = shifted(record, ledger.Ahead(r.term))
+		}
+		for link, record := range r.health.TakeChangedRates() {
+			messages[ratePrefix+link] = record
 		}
 	})
 	if len(messages) > 0 {

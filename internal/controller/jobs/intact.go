@@ -31,7 +31,7 @@ func (r *Runner) resumeOnceIntact() {
 	if len(doubted) == 0 {
 		return
 	}
-	for !r.fleet.IsIntact() {
+	for !r.fleet.Vouching.IsIntact() {
 		if !wait.For(r.term, tick) {
 			return
 		}

@@ -227,7 +227,7 @@ func TestACordonOutlivesAWipedStore(t *testing.T) {
 		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
 		s.expect("j", ferryv1.Drained)
 		s.depose()
-		s.store.wipe()
+		s.store.Wipe()
 		s.register(hostNames...)
 		s.elect()
 		s.await("r0 is cordoned again", func() bool { return s.cordoned("r0h0") && s.cordoned("r0h1") })
@@ -242,7 +242,7 @@ func TestARackIsNotDrainedWhileAWipedStoreHasForgottenOneOfItsHosts(t *testing.T
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.depose()
 		s.with(func() { s.dead["r0h1"] = true })
-		s.store.wipe()
+		s.store.Wipe()
 		s.register("r0h0", "r1h0", "r1h1", "r2h0")
 		s.startController()
 		expectHeldUp := func(id, by string) {
@@ -321,7 +321,7 @@ func TestAForgottenHostIsFoundThoughTheRestOfItsRackHasRebooted(t *testing.T) {
 	onStage(t, map[string]string{"a": "r0h1"}, func(t *testing.T, s *stage) {
 		s.depose()
 		s.with(func() { s.dead["r0h1"], s.rebooted = true, "r0h0" })
-		s.store.wipe()
+		s.store.Wipe()
 		s.register("r0h0", "r1h0", "r1h1", "r2h0")
 		s.startController()
 		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(10 * time.Second)})

@@ -35,9 +35,9 @@ func (s *stage) watchWithKeys(pushKey func(string) [16]byte, wrap func(host stri
 	hosts := inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
 		return wrap(h.Name, agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort)))
 	})
-	hosts.PushKey = pushKey
+	hosts.Poller.PushKey = pushKey
 	go hosts.Run(s.t.Context())
-	go hosts.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
+	go hosts.Poller.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
 	time.Sleep(5 * time.Second) // for the first polls
 	return hosts
 }
@@ -135,7 +135,7 @@ func TestASilentHostGetsRoutesUnderTheKeyThatItLastTook(t *testing.T) {
 				s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
 				time.Sleep(3 * confirm.UnheardFor)
 				got := must.Get(tracker.Check(t.Context(), "r0h0"))
-				_, hasRoute := pushed.Load(string(push.Encode(push.Key{leaders[last-1]}, hosts.MovedRoutes())[0]))
+				_, hasRoute := pushed.Load(string(push.Encode(push.Key{leaders[last-1]}, hosts.Routes.MovedRoutes())[0]))
 				if want := leaders[last] > leaders[last-1]; hasRoute != want || (len(got.Blockers) == 0) != want {
 					t.Errorf("the host has its route: %v; the check is blocked by %v", hasRoute, got.Blockers)
 				}
@@ -155,10 +155,10 @@ func TestASilentHostGetsTheRouteOfAVMWhoseHostHasBeenSilentSinceARestart(t *test
 		tracker.BeginTerm()
 		s.with(func() { s.dead["r1h1"] = true })
 		s.run(&ferryv1.Order{Id: "j", Drain: "r0h0", Exclude: []string{"r1h1"}}, ferryv1.Drained)
-		home, route := s.record("a").Host, push.Encode(push.Key{1}, hosts.MovedRoutes())[0]
+		home, route := s.record("a").Host, push.Encode(push.Key{1}, hosts.Routes.MovedRoutes())[0]
 		s.with(func() { s.dead[home] = true })
 		s.depose()
-		s.store.restart()
+		s.store.Restart()
 		time.Sleep(time.Minute)
 		go tracker.KeepPushing(t.Context())
 		time.Sleep(time.Second)

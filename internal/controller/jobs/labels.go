@@ -21,7 +21,7 @@ func (r *Runner) AwaitForbiddenMoves(ctx context.Context) error {
 	return wait.Until(ctx, func() (err error) {
 		r.with(func(s *job.State, _ time.Time) {
 			scope := s.Scope()
-			view := r.fleet.View(scope)
+			view := r.fleet.Views.View(scope)
 			for name, vm := range fleet.InOrder(view.VMs) {
 				to := scope.Destinations[name] // of a move that has been ordered, and may yet be opened
 				if vm.Move.UnderWay() {

@@ -23,7 +23,7 @@ func (r *Runner) Maintenances() (list []*ferryv1.Maintenance) {
 func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lifted []string, err error) {
 	var durable <-chan struct{}
 	r.update(func(s *job.State, now time.Time) {
-		lifted, err = s.Undrain(place, r.fleet.View(job.Scope{Places: hosts}))
+		lifted, err = s.Undrain(place, r.fleet.Views.View(job.Scope{Places: hosts}))
 		durable = r.records.save(nil, s.TakeChanged(), now)
 	})
 	if err != nil {
@@ -35,7 +35,7 @@ func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lif
 	for {
 		var recorded bool
 		r.with(func(s *job.State, _ time.Time) {
-			recorded = s.Lifted(hosts, r.fleet.View(job.Scope{Places: hosts}))
+			recorded = s.Lifted(hosts, r.fleet.Views.View(job.Scope{Places: hosts}))
 		})
 		if recorded {
 			return lifted, nil
@@ -49,7 +49,7 @@ func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lif
 // OpenHosts names those of the hosts to which a VM could still come.
 func (r *Runner) OpenHosts(hosts []string) (open []string) {
 	r.with(func(s *job.State, _ time.Time) {
-		open = s.OpenHosts(hosts, r.fleet.View(job.Scope{Places: hosts}))
+		open = s.OpenHosts(hosts, r.fleet.Views.View(job.Scope{Places: hosts}))
 	})
 	return open
 }
@@ -81,7 +81,7 @@ func (r *Runner) KeepFor(ctx context.Context, rollout, place string, hosts []str
 	for {
 		var recorded bool
 		r.update(func(s *job.State, _ time.Time) {
-			recorded = s.KeepFor(rollout, place, hosts, r.fleet.View(job.Scope{Places: hosts}))
+			recorded = s.KeepFor(rollout, place, hosts, r.fleet.Views.View(job.Scope{Places: hosts}))
 		})
 		if recorded || !wait.For(ctx, tick/10) {
 			return ctx.Err()
@@ -91,7 +91,9 @@ func (r *Runner) KeepFor(ctx context.Context, rollout, place string, hosts []str
 
 // RolloutOf names the rollout with which KeepFor has marked a place, if any.
 func (r *Runner) RolloutOf(place string, hosts []string) (rollout string) {
-	r.with(func(s *job.State, _ time.Time) { rollout = s.RolloutOf(place, r.fleet.View(job.Scope{Places: hosts})) })
+	r.with(func(s *job.State, _ time.Time) {
+		rollout = s.RolloutOf(place, r.fleet.Views.View(job.Scope{Places: hosts}))
+	})
 	return rollout
 }
 
@@ -105,7 +107,7 @@ func (r *Runner) ExclusionsOf(host string) (excluded []string) {
 func (r *Runner) Reserved() (reserved map[string]fleet.Bytes) {
 	r.with(func(s *job.State, _ time.Time) {
 		if s.IsBusy() {
-			reserved = s.Reserved(r.fleet.View(s.Scope()))
+			reserved = s.Reserved(r.fleet.Views.View(s.Scope()))
 		}
 	})
 	return reserved

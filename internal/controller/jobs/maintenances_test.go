@@ -250,7 +250,7 @@ func TestAScheduleWaitsForAnOperatorAfterARestore(t *testing.T) {
 	onStage(t, map[string]string{}, func(t *testing.T, s *stage) {
 		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", At: in(20 * time.Second)})
 		s.depose()
-		s.store.restart()
+		s.store.Restart()
 		time.Sleep(time.Second)
 		s.elect()
 		time.Sleep(30 * time.Second)
@@ -294,7 +294,7 @@ func TestARunningDrainWaitsForAnOperatorOnlyIfItComesFromABackup(t *testing.T) {
 				s.with(func() { s.dead["r0h1"] = true })
 				s.submit(&ferryv1.Order{Id: "j", Drain: "r0h1"})
 				s.depose()
-				s.store.restart()
+				s.store.Restart()
 				s.with(func() { s.dead["r0h1"] = false })
 				incarnation, err := s.ledger.Incarnation(t.Context())
 				s.must(err)

@@ -2,6 +2,7 @@ package jobs_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/diskmove"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -47,7 +48,7 @@ func (a actor) Admit(_ context.Context, req *connect.Request[agentv1.AdmitReques
 	return connect.NewResponse(&agentv1.AdmitResponse{Obstacles: obstacles, Relays: true}), nil
 }
 
-func (s *stage) reassign(_ context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+func (s *stage) reassign(_ context.Context, vm fleet.VM, to string, terms diskmove.Terms) error {
 	if !terms.DryRun && to != "" {
 		s.edit(vm.Name, func(vm *fleet.VM) { vm.Host = to })
 	}
@@ -104,4 +105,29 @@ func TestADrainTakesAStoppedGuestWithALocalDiskAndALargeMTU(t *testing.T) {
 			t.Errorf("the guest has stayed: %v", job)
 		}
 	})
+}
+
+// Bug 1421.
+func TestNoDrainIsAcceptedOnAGuessThatAGuestsDiskWillFollow(t *testing.T) {
+	for name, test := range map[string]struct {
+		disk  string
+		order *ferryv1.Order
+		want  string
+	}{
+		"a drain":            {fixedDisk, &ferryv1.Order{Drain: "r0h0"}, ferryv1.Refused},
+		"a dry run":          {fixedDisk, &ferryv1.Order{Drain: "r0h0", DryRun: true}, ferryv1.Refused},
+		"one that restarts":  {localDisk, &ferryv1.Order{Drain: "r0h0", IfStuck: ferryv1.IfStuckRestart, Reason: "a test"}, ferryv1.Refused},
+		"the disk is shared": {"shared.raw", &ferryv1.Order{Drain: "r0h0"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+				s.edit("a", func(vm *fleet.VM) { vm.Hypervisor, vm.Guest = fleet.QEMU, fleet.Guest{Disk: test.disk} })
+				s.with(func() { s.dead["r0h0"] = true })
+				job := s.submit(test.order)
+				if job.Outcome != test.want || test.want != "" && !strings.Contains(job.Moves[0].Reason, "the agent of r0h0 does not answer") {
+					t.Errorf("want the outcome %q, got %v", test.want, job)
+				}
+			})
+		})
+	}
 }

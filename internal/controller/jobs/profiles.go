@@ -59,7 +59,7 @@ func (p *profiler) withAllowance(vm string, profile precopy.Profile, agreed map[
 	record, _ := p.fleet.VM(vm)
 	kind := allowance.KindOf(record.Spec)
 	if _, known := agreed[kind]; !known {
-		agreed[kind] = p.fleet.Allowance(kind)
+		agreed[kind] = p.fleet.Reports.Allowance(kind)
 	}
 	profile.Devices = cmp.Or(agreed[kind].Devices, profile.Devices)
 	profile.WarmUp = cmp.Or(agreed[kind].WarmUp, profile.WarmUp)

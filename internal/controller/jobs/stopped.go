@@ -4,25 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/diskmove"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/preflight"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // This file gives a job's stopped VMs to other hosts.
-
-// A reassignment that is not worth repeating wraps one of these. The job may show the whole error.
-var (
-	ErrMustStay  = errors.New("the VM is stopped, and stays")                 // whatever the host
-	ErrUnfitHost = errors.New("the VM is stopped, and a host cannot take it") // but a drain may try another
-
-	ErrNoLocalDisks = errors.New("the domain is shut off, and has no local disks")
-)
 
 func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
 	copied := false
@@ -31,7 +24,7 @@ func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
 			a.Job.NoteLocalDisks(a.VM.Name, "")
 		}
 	})
-	return r.reassign(r.term, a.VM, a.To, Terms{
+	return r.reassign(r.term, a.VM, a.To, diskmove.Terms{
 		Turns: r.turnsOf(a.Job, a.VM, a.To),
 		Copying: func(size fleet.Bytes) {
 			copied = true
@@ -47,7 +40,7 @@ func (r *Runner) reassignStopped(a job.Reassign) {
 		r.update(func(*job.State, time.Time) { a.Job.NoteRefusal(a, "") })
 		return
 	}
-	if err := r.reassignWhileJobLasts(a); errors.Is(err, ErrNoLocalDisks) {
+	if err := r.reassignWhileJobLasts(a); errors.Is(err, preflight.ErrNoLocalDisks) {
 		r.update(func(*job.State, time.Time) { a.Job.NoteStay(a.VM.Name, job.ShutDown) })
 	} else if err == nil && a.To == "" {
 		r.update(func(*job.State, time.Time) { a.Job.NoteLocalDisks(a.VM.Name, "") })
@@ -56,7 +49,7 @@ func (r *Runner) reassignStopped(a job.Reassign) {
 			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,
 			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
 		})
-	} else if errors.Is(err, ErrMustStay) || errors.Is(err, ErrUnfitHost) {
+	} else if errors.Is(err, preflight.ErrMustStay) || errors.Is(err, preflight.ErrUnfitHost) {
 		r.update(func(*job.State, time.Time) { noteRefused(a, err) })
 	} else if wait.For(r.term, surveyInterval) && !errors.Is(err, errHeld) {
 		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
@@ -65,8 +58,8 @@ func (r *Runner) reassignStopped(a job.Reassign) {
 
 // noteRefused has a drain try another host, if only this one is unfit. Otherwise the VM stays.
 func noteRefused(a job.Reassign, err error) {
-	if errors.Is(err, ErrUnfitHost) && a.Job.IsDrain() {
-		a.Job.NoteRefusal(a, strings.TrimPrefix(err.Error(), ErrUnfitHost.Error()+": "))
+	if refusal, _ := errors.AsType[preflight.Refusal](err); refusal.Kind == preflight.ErrUnfitHost && a.Job.IsDrain() {
+		a.Job.NoteRefusal(a, refusal.Reason)
 	} else {
 		a.Job.NoteStay(a.VM.Name, err.Error())
 	}

@@ -36,7 +36,7 @@ func (r *Runner) reviewDoubt(task *job.Task, next map[string]doubt) {
 	d.vm = task.VM.Name
 	switch vm, exists := r.fleet.Describe(d.vm); {
 	case d.isOver:
-	case !exists && !r.fleet.Recovery().Recovering() || vm.State == ferryv1.Stopped:
+	case !exists && !r.fleet.History.Recovery().Recovering() || vm.State == ferryv1.Stopped:
 		d.isOver = true
 	case vm.RunsOnHost:
 		host, _ := r.fleet.Host(vm.Host)

@@ -39,7 +39,7 @@ func (t *Term) Place(ctx context.Context, choose func(HostFinder) error) error {
 	if err := t.Jobs.WithRoom(try); len(silent) == 0 || !outcome.IsRefusal(err) {
 		return err
 	}
-	t.Fleet.Insist(ctx, silent...)
+	t.Fleet.Poller.Insist(ctx, silent...)
 	return t.Jobs.WithRoom(try)
 }
 

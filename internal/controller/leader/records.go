@@ -37,7 +37,7 @@ func (t *Term) CurrentVMs(ctx context.Context, names ...string) map[string]inven
 			hosts = append(hosts, inventory.Holders(vm)...)
 		}
 	}
-	t.Fleet.Insist(ctx, hosts...)
+	t.Fleet.Poller.Insist(ctx, hosts...)
 	vms := map[string]inventory.VM{}
 	for _, name := range names {
 		if vm, known := t.Fleet.Describe(name); known {
@@ -80,7 +80,7 @@ func (t *Term) WhyMoveCannotEnd(vm fleet.VM) string {
 
 // PermitToRun issues a permit that outranks any which the store has forgotten, whatever the clock says.
 func (t *Term) PermitToRun(vm fleet.VM) fleet.Permit {
-	return t.Authority.PermitToRun(t.Fleet.AboveForgottenPermits(vm))
+	return t.Authority.PermitToRun(t.Fleet.Permits.AboveForgottenPermits(vm))
 }
 
 // Replace swaps a VM's record, and returns once the inventory shows the new one.

@@ -16,6 +16,7 @@ type Evacuation struct {
 	VMs         map[string]OwedBoot `json:"vms"`
 	Incarnation string              `json:"incarnation"`
 	UnderWay    bool                `json:"under_way,omitzero"` // the next leader goes on with it
+	Avoid       []string            `json:"avoid,omitzero"`     // hosts that get none of the VMs
 }
 
 // An OwedBoot is owed until the VM's record has a later sequence.

@@ -1,6 +1,6 @@
 // Package lifecycle decides how a VM gets from the state that it is in to the one that is wanted.
 //
-// Creating, starting, stopping, rebooting and reassigning a VM are each a Goal. Next looks only at
+// Creating, starting, stopping and rebooting a VM are each a Goal. Next looks only at
 // the goal and at what is true now, so any leader can carry on from where another has stopped. The
 // package does no I/O and reads no clock. Package power stores the goals, and takes the steps.
 package lifecycle
@@ -13,28 +13,32 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// A Kind is the command that a goal is for.
+type Kind uint8
+
+const (
+	None     Kind = iota // nothing is wanted
+	Stop                 // the VM is shut down
+	Start                // a VM that is stopped or lost boots
+	Create               // the record was made for this goal, and goes if no host boots the VM
+	Revive               // a VM that is lost boots on its own host, or not at all
+	Evacuate             // a start for which a host that is still fenced counts as powered off
+	Reboot               // a stop and a start, on the VM's own host if that will do
+	Restart              // a reboot by which a drain takes the VM to another host
+)
+
 // A Goal is what a command wants of one VM.
-//
-//	              Ends  Running  At
-//	stop          yes   no
-//	start         no    yes      any place
-//	reboot        yes   yes      any place; another host makes it a cold move
-//	reassignment  no    no       a host
 type Goal struct {
-	VM string `json:"vm"`
+	Kind Kind   `json:"-"` // see stored
+	VM   string `json:"vm"`
 
-	Ends    bool          `json:"ends,omitzero"`    // the copy that runs now is to be shut down
-	Grace   time.Duration `json:"grace"`            // how long its guest has for that
-	Running bool          `json:"running,omitzero"` // a copy is to run afterwards
-	At      string        `json:"at,omitzero"`      // a host or rack; if empty, any host, and its own first
+	Grace time.Duration `json:"grace"`       // how long the guest has to shut down
+	At    string        `json:"at,omitzero"` // a host or rack; if empty, any host, and its own first
 
-	New       bool `json:"new,omitzero"`        // the record was made for this goal, and goes if no host boots the VM
 	NewDisk   bool `json:"new_disk,omitzero"`   // the VM takes whatever disk is now at its path
-	InPlace   bool `json:"in_place,omitzero"`   // a VM that is lost boots on its own host, or not at all
 	LoseState bool `json:"lose_state,omitzero"` // a domain may leave state behind on its host
-	Evacuates bool `json:"evacuates,omitzero"`  // a host that is still fenced counts as powered off
 
-	// These are for a drain's restart of a VM that cannot move live.
+	// These are for a Restart.
 	Reserved string `json:"reserved,omitzero"` // the host that keeps room for the VM until the goal ends
 	Job      string `json:"job,omitzero"`
 	From     string `json:"from,omitzero"`  // the host that is being drained
@@ -69,24 +73,35 @@ type Growth struct {
 // For binds the goal to a VM as it is now.
 func (g Goal) For(vm fleet.VM, state, incarnation string) Goal {
 	g.MAC, g.Sequence, g.Incarnation = vm.MAC, vm.Sequence, incarnation
-	g.MayStay = g.IsReboot() && (g.At == "" || g.Job != "") && ferryv1.Runs(state)
+	g.MayStay = (g.Kind == Reboot && g.At == "" || g.Kind == Restart) && ferryv1.Runs(state)
 	return g
 }
 
-// IsReboot reports whether the goal replaces one copy by another.
-func (g Goal) IsReboot() bool { return g.Ends && g.Running }
+// Ends reports whether the copy that runs now is to be shut down.
+func (g Goal) Ends() bool { return g.Kind == Stop || g.IsReboot() }
 
-// A stored is a goal as the ledger holds it. Only a reboot has the field "mac", for compatibility:
-// a leader of the last release finishes a document with that field as a reboot, and deletes any
-// other document.
+// Boots reports whether a copy is to run afterwards.
+func (g Goal) Boots() bool { return g.Kind != Stop && g.Kind != None }
+
+// IsReboot reports whether the goal replaces one copy by another.
+func (g Goal) IsReboot() bool { return g.Kind == Reboot || g.Kind == Restart }
+
+// A stored is a goal as the ledger holds it, with flags in place of its Kind. Only a reboot has the
+// field "mac", for compatibility: a leader of an old release finishes a document with that field as a
+// reboot, and deletes any other document.
 type stored struct {
 	Goal
-	RebootOf fleet.MAC `json:"mac,omitzero"`
+	Ends      bool      `json:"ends,omitzero"`
+	Running   bool      `json:"running,omitzero"`
+	New       bool      `json:"new,omitzero"`
+	InPlace   bool      `json:"in_place,omitzero"`
+	Evacuates bool      `json:"evacuates,omitzero"`
+	RebootOf  fleet.MAC `json:"mac,omitzero"`
 }
 
 // Encode returns the goal's document.
 func (g Goal) Encode() []byte {
-	s := stored{Goal: g}
+	s := stored{Goal: g, Ends: g.Ends(), Running: g.Boots(), New: g.Kind == Create, InPlace: g.Kind == Revive, Evacuates: g.Kind == Evacuate}
 	if g.IsReboot() {
 		s.RebootOf = g.MAC
 	}
@@ -94,12 +109,33 @@ func (g Goal) Encode() []byte {
 	return document
 }
 
-// Decode reads a goal's document, or that of a reboot which the last release has stored.
+// Decode reads a goal's document.
 func Decode(document []byte) (Goal, error) {
 	var s stored
 	err := json.Unmarshal(document, &s)
 	if s.RebootOf != (fleet.MAC{}) {
 		s.MAC, s.Ends, s.Running = s.RebootOf, true, true
 	}
+	s.Kind = s.kind()
 	return s.Goal, err
+}
+
+func (s stored) kind() Kind {
+	switch {
+	case s.Job != "":
+		return Restart
+	case s.Ends && s.Running:
+		return Reboot
+	case s.Ends:
+		return Stop
+	case s.New:
+		return Create
+	case s.InPlace:
+		return Revive
+	case s.Evacuates:
+		return Evacuate
+	case s.Running:
+		return Start
+	}
+	return None
 }

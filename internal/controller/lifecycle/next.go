@@ -35,7 +35,6 @@ const (
 	NoteEnd     Step = "note end"     // the goal says that the old copy has ended
 	MarkStopped Step = "mark stopped" // steps 1 and 2, for a VM that its host has not shut down
 	Assign      Step = "assign"       // steps 2 and 3, to a host that is to boot the VM
-	Reassign    Step = "reassign"     // steps 2 and 3, and the VM stays stopped
 	Renew       Step = "renew"        // the VM's own host, which sees the old copy too, gets a new permit
 	Boot        Step = "boot"         // the host boots the VM under its record, unless it runs already
 	AwaitCopy   Step = "await copy"   // one of a move's two hosts says that it runs the VM
@@ -55,16 +54,12 @@ const (
 // Next returns the next step towards a goal.
 func Next(g Goal, f Facts) Step {
 	switch {
-	case g.Ends && !g.Ended:
+	case g.Ends() && !g.Ended:
 		return nextToEnd(g, f)
-	case g.Running:
+	case g.Boots():
 		return nextToRun(g, f)
-	case g.At == "" || g.At == f.VM.Host:
-		return Done
-	case !f.VM.Stopped:
-		return MarkStopped
 	}
-	return Reassign
+	return Done
 }
 
 func nextToEnd(g Goal, f Facts) Step {
@@ -75,7 +70,7 @@ func nextToEnd(g Goal, f Facts) Step {
 	switch {
 	case f.State == ferryv1.Stopped, tried && f.VM.IsShutDown():
 		return NoteEnd
-	case g.Running && (f.VM.Stopped || tried && lost): // the boot has its own guards
+	case g.Boots() && (f.VM.Stopped || tried && lost): // the boot has its own guards
 		return NoteEnd
 	case tried && lost:
 		return MarkStopped
@@ -95,7 +90,7 @@ func nextToEnd(g Goal, f Facts) Step {
 
 func nextToRun(g Goal, f Facts) Step {
 	isThere := g.At == "" || f.Host.Named(g.At)
-	stays := g.InPlace && !f.VM.Stopped
+	stays := g.Kind == Revive && !f.VM.Stopped
 	switch {
 	case f.Permitted:
 		return Boot

@@ -51,7 +51,7 @@ func Run(term context.Context, store *ledger.Client, inv *inventory.Inventory, a
 	for wait.For(term, passInterval) {
 		// While the store recovers, a record may be a backup's, and its host have later settings.
 		pending := Pending(m.version, inv)
-		if inv.Recovery().Recovering() || len(pending) == 0 || m.allSigned && !slices.ContainsFunc(pending, mayMigrate) {
+		if inv.History.Recovery().Recovering() || len(pending) == 0 || m.allSigned && !slices.ContainsFunc(pending, mayMigrate) {
 			continue
 		}
 		if err := m.pass(term); err != nil && term.Err() == nil {

@@ -1,5 +1,6 @@
 // Package page is Ferry's web page: a rollout by waves, what is scheduled or held, the fleet by rack, a
-// job as a timeline with its link use, one move's rounds and pause, and the endpoints that lag.
+// job as a timeline with its link use, one move's rounds and pause, what moves have cost a tenant, and
+// the endpoints that lag.
 //
 // It is one HTML file that loads nothing from elsewhere. Served, it polls the
 // public API, and only reads. Saved, it carries the API's answers inside it.
@@ -106,7 +107,7 @@ func style() string { return join("page.css") }
 // script is the files end to end, as one module. Each uses only those before it
 // until main.js runs.
 func script() string {
-	return join("draw.js", "job.js", "move.js", "fleet.js", "status.js", "rollout.js", "main.js")
+	return join("draw.js", "job.js", "move.js", "fleet.js", "status.js", "rollout.js", "tenant.js", "main.js")
 }
 
 func join(names ...string) (text string) {

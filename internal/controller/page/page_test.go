@@ -208,6 +208,36 @@ func TestTheServedPageFollowsADrain(t *testing.T) {
 	p.awaitText("job", "drained")
 }
 
+func (*fullSize) ListVMHolds(context.Context, *ferryv1.ListVMHoldsRequest) (*ferryv1.ListVMHoldsResponse, error) {
+	return &ferryv1.ListVMHoldsResponse{Holds: []*ferryv1.VMHold{{Kind: "tenant", Name: "bank", Until: timestamppb.New(time.Unix(1.9e9, 0)), Owner: "ann", Reason: markup}}}, nil
+}
+
+func (*fullSize) ListMoves(_ context.Context, req *ferryv1.ListMovesRequest) (*ferryv1.ListMovesResponse, error) {
+	if req.Tenant != "bank" {
+		return nil, errors.New("no such tenant")
+	}
+	move := &ferryv1.PastMove{Vm: "newer", Kind: "move", Outcome: "committed", Ended: timestamppb.Now(), Silence: durationpb.New(12 * time.Millisecond), Slowdown: new(0.25)}
+	if req.PageToken != "" {
+		return &ferryv1.ListMovesResponse{Moves: []*ferryv1.PastMove{{Vm: "older", Kind: "restart", Outcome: "done", Ended: timestamppb.Now()}}}, nil
+	}
+	return &ferryv1.ListMovesResponse{Moves: []*ferryv1.PastMove{move}, NextPageToken: "1.1", Total: 70_000, LongestSilence: durationpb.New(48 * time.Millisecond)}, nil
+}
+
+func TestTheServedPageShowsWhatMovesHaveCostATenant(t *testing.T) {
+	p := open(t, serve(t, &fullSize{}).URL)
+	p.awaitText("tenant", markup)
+	p.do(chromedp.SendKeys("#tenant-name", "bank\r"))
+	for _, text := range []string{"70,000 moves of bank", "48 ms", "newer", "12 ms", "25%"} {
+		p.awaitText("tenant", text)
+	}
+	p.photograph()
+	p.await(`document.querySelector('#tenant a').click() === undefined`)
+	p.awaitText("tenant", "restart")
+	p.awaitText("tenant", "70,000 moves")
+	p.await(`(location.hash = 'tenant=bnak') && document.title == 'Ferry'`)
+	p.awaitText("tenant", "no such tenant")
+}
+
 func TestTheSavedPageNeedsNoServer(t *testing.T) {
 	api := &fullSize{}
 	api.perHost.Store(30)

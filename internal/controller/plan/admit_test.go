@@ -66,6 +66,11 @@ func TestAdmit(t *testing.T) {
 			w.moves[0].Barred = map[string]string{"r1h0": "no QEMU"}
 			w.moves[1].Barred = map[string]string{"r1h0": "no QEMU", "r1h1": "no QEMU"}
 		}, to: "r1h1 -", blocked: "hypervisor", says: "no QEMU"},
+		{name: "a host with an old kernel takes only domains", world: newWorld(2, 1, 8*gib, 0), ask: func(w *world) {
+			w.Fleet["r1h0"].DomainsOnly = true
+			w.drain(w.run(quiet("web", gib), 2, "r0h0"))
+			w.moves[0].VM.Hypervisor, w.moves[1].VM.Hypervisor = fleet.Libvirt, fleet.QEMU
+		}, to: "r1h0 -", blocked: "hypervisor", says: "takes only libvirt's domains"},
 		{name: "a VM faster than the link moves if it may be slowed", world: newWorld(2, 1, 8*gib, 0),
 			ask: func(w *world) { w.drain(w.run(patient, 1, "r0h0")) }, to: "r1h0"},
 		{name: "and is told what would do if it may not", world: newWorld(2, 1, 8*gib, 0),

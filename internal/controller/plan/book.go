@@ -48,7 +48,11 @@ func (n *network) book(moves []*Transfer) *Book {
 		if f.started && f.Stage != Paused && !f.Job.Ahead { // until its own lane is decided
 			f.taken = f.Share.Rate
 			f.path.give(f.taken)
+			f.read(f.Share.Storage)
 		}
+	}
+	for _, l := range b.lanes {
+		l.measureReads()
 	}
 	return b
 }
@@ -173,7 +177,8 @@ func (b *Book) OpenMoves() (n int) {
 
 // differs reports whether the change is worth a message to the source.
 func (s Share) differs(from Share) bool {
-	return s.Finish != from.Finish || s.Sweep != from.Sweep || s.Rate > from.Rate*(1+minShareChange) || s.Rate < from.Rate*(1-minShareChange)
+	return s.Finish != from.Finish || s.Sweep != from.Sweep || s.Rate > from.Rate*(1+minShareChange) || s.Rate < from.Rate*(1-minShareChange) ||
+		s.Storage > from.Storage*(1+minStorageChange) || s.Storage < from.Storage*(1-minStorageChange)
 }
 
 // Alternative returns the best other host for a move that is under way, or nil. The host has room

@@ -33,10 +33,11 @@ func spreadParts(flows []*flow) (spreading []*flow, part func(*flow) fleet.Rate)
 // topUpTo offers the flow what its source lacks of a rate, as far as that is available. The
 // source's first flow is offered at least what it needs.
 func (f *flow) topUpTo(rate, available fleet.Rate) {
-	if f.from.out.given == 0 {
+	given := f.path[sourceLink].given
+	if given == 0 {
 		rate = max(rate, f.need())
 	}
-	if more := min(rate-f.from.out.given, available); more > 0 {
+	if more := min(rate-given, available); more > 0 {
 		f.topUp(more)
 	}
 }

@@ -50,8 +50,13 @@ func (m *Transfer) SetProfile(p precopy.Profile) {
 func (m *Transfer) Cost() Cost { return m.costs.last }
 
 // LeastTime is how long the move takes with its path, and its source's cores for compression, to itself.
+// It need not send what its destination has kept.
 func (m *Transfer) LeastTime() time.Duration {
-	return scale(m.Cost().Time, 1/m.profile.Compression.Gain(m.Cost().Path))
+	c := m.Cost()
+	if m.SpareLacks != nil && m.To == m.SpareAt && *m.SpareLacks < c.Cold {
+		c.Time = scale(c.Time, float64(*m.SpareLacks+c.Hot)/float64(c.Bytes()))
+	}
+	return scale(c.Time, 1/m.profile.Compression.Gain(c.Path))
 }
 
 // fitsAt reports whether the move can keep its VM's policy at that rate.

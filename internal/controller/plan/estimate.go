@@ -24,8 +24,9 @@ type outlook struct {
 
 // A part is flows that are simulated together.
 type part struct {
-	flows []*flow
-	wire  fleet.Bytes
+	flows   []*flow
+	storage fleet.Rate // that they may read
+	wire    fleet.Bytes
 }
 
 // simulate implements Simulate. If matters is not nil, it only guesses the ends in any part whose
@@ -74,8 +75,8 @@ func (b *Book) parts() (parts []*part) {
 		if len(l.flows) > maxSimulatedTogether {
 			groups = groupBy(l.flows, sourceRack)
 		}
-		for _, flows := range groups {
-			parts = append(parts, &part{flows: flows})
+		for i, share := range storageParts(groups) {
+			parts = append(parts, &part{flows: groups[i], storage: b.storage * l.storagePart * share})
 		}
 	}
 	return parts
@@ -118,6 +119,7 @@ func (p *part) play(n *network, ends []time.Duration) {
 	for _, f := range p.flows {
 		moves = append(moves, f.Transfer)
 	}
+	n.storage = p.storage
 	sim := newSimulation(n.book(moves))
 	for sim.step() {
 	}

@@ -26,14 +26,16 @@ type flow struct {
 	started bool        // it holds its room, and is not among the queued flows
 	room    room        // at its destination
 	backlog fleet.Bytes // on each of its links
+	reading fleet.Rate  // of the storage, and of its destination's links
 	taken   fleet.Rate  // of its links; less than its share if it will not use that
 
 	// The inputs and results of the lane's last decision.
 	situation situation
-	lacksRoom bool // it could not start
-	last      bool // see goesLast
-	critical  bool // one of its hosts' links has no time to spare
-	yields    bool // it cannot use its share, so others may have the rest
+	lacksRoom bool       // it could not start
+	last      bool       // see goesLast
+	critical  bool       // one of its hosts' links has no time to spare
+	yields    bool       // it cannot use its share, so others may have the rest
+	ceiling   fleet.Rate // see inStepWithReads; zero for none
 	next      Share
 
 	run *run // in a simulation
@@ -42,8 +44,8 @@ type flow struct {
 // A situation is the part of a flow's state whose change makes the flow's lane due for a new
 // decision.
 type situation struct {
-	stage                                                   Stage
-	held, prepared, bursting, lags, needsAllOfIt, windsDown bool
+	stage                                                            Stage
+	held, prepared, bursting, lags, needsAllOfIt, windsDown, canRead bool
 }
 
 // forecast brings the flow's cost up to date. A forecast takes up to 0.2 ms, so a flow that is held
@@ -62,7 +64,7 @@ func (f *flow) refresh() {
 	left := f.toSend(f.cost)
 	f.path.add(left - f.backlog)
 	f.backlog = left
-	now := situation{f.Stage, f.Held, f.prepared, f.Bursting, f.LagRate > 0, f.WholePath, f.windsDown()}
+	now := situation{f.Stage, f.Held, f.prepared, f.Bursting, f.LagRate > 0, f.WholePath, f.windsDown(), f.canRead()}
 	f.lane.due = f.lane.due || now != f.situation
 	f.situation = now
 	f.setStarted(f.Stage != Queued)
@@ -93,6 +95,7 @@ func (f *flow) release() {
 	if f.taken > 0 {
 		f.path.give(-f.taken)
 	}
+	f.read(0)
 	f.taken, f.next = 0, Share{}
 }
 
@@ -102,7 +105,11 @@ func (f *flow) need() fleet.Rate {
 	if f.WholePath || f.Stage == Converging && f.hasOverrun() {
 		return f.rate
 	}
-	return min(f.cost.need, f.rate)
+	need := min(f.cost.need, f.rate)
+	if f.keepsInStep() { // its reads shorten its first pass as well as a higher rate would
+		return min(need, max(f.rateInStep(), need-readsThatMatch*(f.inboundRate()-need)/fleet.Rate(f.profile.Compression.Gain(0))))
+	}
+	return need
 }
 
 func (f *flow) hasOverrun() bool {

@@ -21,6 +21,9 @@ type lane struct {
 	meanTime time.Duration // for which a flow sends
 	fastest  fleet.Rate    // of the flows' paths
 
+	storagePart   fleet.Rate // of what the fleet's moves may read
+	readsToKeepUp fleet.Rate // see measureReads
+
 	part    float64 // of the book's flows
 	mayOpen int     // how many more flows may be, in the present decision
 	due     bool    // a flow has changed since the last decision
@@ -37,8 +40,10 @@ type sourceQueue struct {
 // divideIntoLanes gives each of the book's flows its lane and its queue.
 func (b *Book) divideIntoLanes() (lanes []*lane) {
 	leaders := b.joinCompetingRacks()
-	for _, flows := range groupBy(b.flows, func(f *flow) *rack { return leaders.of(f.from.rack) }) {
-		l := &lane{network: b.network, flows: flows, due: true, part: float64(len(flows)) / float64(len(b.flows))}
+	groups := groupBy(b.flows, func(f *flow) *rack { return leaders.of(f.from.rack) })
+	storage := storageParts(groups)
+	for i, flows := range groups {
+		l := &lane{network: b.network, flows: flows, storagePart: storage[i], readsToKeepUp: unlimited, due: true, part: float64(len(flows)) / float64(len(b.flows))}
 		l.measureFlows()
 		type source struct {
 			from *node

@@ -27,6 +27,7 @@ type link struct {
 
 	backlog fleet.Bytes // what moves have yet to send over it
 	given   fleet.Rate  // the sum of what the flows have taken
+	read    fleet.Rate  // the sum of their shares of the storage
 	carried fleet.Rate  // in a simulation: the sum of the flows' speeds
 	limit   fleet.Rate  // the most that may be given
 	lead    fleet.Rate  // what may be given besides: see allowForDelay
@@ -113,7 +114,10 @@ type network struct {
 	links   []*link
 	none    *link // stands in for a link that a path lacks
 	tenants traffic
-	delay   time.Duration // see Book.SetDelay
+	storage fleet.Rate // that all its moves together may read
+
+	unreadPart fleet.Rate    // of each link, which reads leave free
+	delay      time.Duration // see Book.SetDelay
 }
 
 func newNetwork(f Fleet) *network {
@@ -126,7 +130,7 @@ func newNetwork(f Fleet) *network {
 			r = &rack{hosts: Fleet{}, groups: map[string]int{}}
 			n.racks[h.Rack] = r
 		}
-		r.hosts[h.Name] = h
+		r.hosts[h.Name], n.storage = h, max(n.storage, h.Storage)
 		r.shortIn, r.shortOut = max(r.shortIn, h.ShortIn.Uplink), max(r.shortOut, h.ShortOut.Uplink)
 		r.tenants = traffic{r.tenants.in + h.In, r.tenants.out + h.Out}
 		n.tenants = traffic{n.tenants.in + h.In, n.tenants.out + h.Out}
@@ -186,12 +190,19 @@ func (n *network) node(name string) *node {
 			p.in, p.out = n.link("pod "+p.name, "uplink", uplink, 0, 0), n.link("pod "+p.name, "uplink", uplink, 0, 0)
 		}
 	}
-	n.nodes[name] = &node{
+	made := &node{
 		Host: h, rack: r, free: h.Memory - h.Used, freeVCPUs: h.FreeVCPUs(),
-		in: n.link(name, "link", h.Link, h.In, h.ShortIn.Link), out: n.link(name, "link", h.Link, h.Out, h.ShortOut.Link),
+		mainIn: n.link(name, "link", h.Link, h.In, h.ShortIn.Link), mainOut: n.link(name, "link", h.Link, h.Out, h.ShortOut.Link),
 	}
-	return n.nodes[name]
+	made.in, made.out = made.mainIn, made.mainOut
+	if wire := h.MoveNetwork.Link; wire > 0 {
+		made.in, made.out = n.link(name, "link for moves", wire, 0, h.ShortIn.Link), n.link(name, "link for moves", wire, 0, h.ShortOut.Link)
+	}
+	n.nodes[name] = made
+	return made
 }
+
+func (n *node) hasMoveLink() bool { return n.in != n.mainIn }
 
 // limit is the link that stands for a job's bandwidth cap.
 func (n *network) limit(job *Job) *link {
@@ -217,6 +228,9 @@ func (n *network) finishingLimit(job *Job) *link {
 
 func (n *network) path(from, to *node, limit *link) path {
 	p := path{from.out, n.none, n.none, n.none, n.none, to.in, limit}
+	if from.hasMoveLink() != to.hasMoveLink() {
+		p[sourceLink], p[destinationLink] = from.mainOut, to.mainIn
+	}
 	if from.rack != to.rack {
 		p[sourceUplink], p[destinationUplink] = from.rack.out, to.rack.in
 	}

@@ -9,8 +9,10 @@ import (
 // A node is a host with its links, and what a plan has booked there.
 type node struct {
 	*Host
-	in, out *link
-	rack    *rack
+	rack *rack
+
+	// Moves cross in and out, which are the main link's unless the host has a link for moves.
+	in, out, mainIn, mainOut *link
 
 	free      fleet.Bytes    // memory, after bookings
 	freeVCPUs int            // likewise
@@ -29,7 +31,9 @@ type node struct {
 }
 
 // isIn is In, without a copy of the host's record.
-func (n *node) isIn(place string) bool { return place == "" || n.Name == place || n.Rack == place }
+func (n *node) isIn(place string) bool {
+	return place == "" || fleet.Lists(place, n.Name) || n.Rack == place
+}
 
 // holds reports whether a VM of the group is on the host, or is booked to be.
 func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group] > 0 }
@@ -55,7 +59,12 @@ func (n *node) canBook(m *Transfer) bool {
 	return n.hasRoomFor(m) && n.keepsApart(m)
 }
 
-func (n *node) hasRoomFor(m *Transfer) bool { return n.free >= m.VM.Memory && n.hasVCPUsFor(m) }
+func (n *node) hasRoomFor(m *Transfer) bool {
+	return n.freeFor(m.Job) >= m.VM.Memory && n.hasVCPUsFor(m)
+}
+
+// freeFor is the memory that the job may still book.
+func (n *node) freeFor(j *Job) fleet.Bytes { return n.free - n.Headroom(j.MaxFill) }
 
 func (n *node) hasVCPUsFor(m *Transfer) bool { return max(n.freeVCPUs, 0) >= m.VM.Guest.CPUs }
 

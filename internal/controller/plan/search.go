@@ -17,6 +17,7 @@ type packingSearch struct {
 	effort   int
 
 	countsVCPUs bool // some host may run out of vCPUs
+	domainsOnly bool // some host takes no other VMs
 
 	// Many orders of booking leave the same free memory behind. A state that has
 	// failed once is not searched again.
@@ -45,6 +46,7 @@ func (p *placer) searchForPacking(moves []*Transfer) bool {
 		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Transfer) bool { return p.allows(m, n) }) {
 			s.withRoom = append(s.withRoom, n)
 			s.countsVCPUs = s.countsVCPUs || max(n.freeVCPUs, 0) < vcpus
+			s.domainsOnly = s.domainsOnly || n.DomainsOnly && slices.ContainsFunc(moves, func(m *Transfer) bool { return !n.SuitsEngineOf(&m.VM) })
 		}
 	}
 	if !s.search(0, total) {
@@ -65,7 +67,7 @@ func (s *packingSearch) search(i int, needed fleet.Bytes) bool {
 	m := s.moves[i]
 	usable, now := s.usableMemory(i)
 	// Hosts with equal free memory are interchangeable only to moves that go anywhere.
-	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && m.VM.Policy.Require == "" && len(m.Barred) == 0 && m.Disks.Size == 0 && s.fleet[m.From].Cordoned
+	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && !s.domainsOnly && m.VM.Policy.Require == "" && len(m.Barred) == 0 && m.Disks.Size == 0 && s.fleet[m.From].Cordoned
 	if usable < needed || interchangeable && s.failed[now] {
 		return false
 	}

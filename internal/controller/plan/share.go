@@ -51,18 +51,19 @@ func (l *lane) share() {
 		}
 	}
 	slices.SortStableFunc(flows, byTurn)
-	for len(flows) > 0 {
+	for rest := flows; len(rest) > 0; {
 		n := 1
-		for n < len(flows) && byTurn(flows[n], flows[0]) == 0 {
+		for n < len(rest) && byTurn(rest[n], rest[0]) == 0 {
 			n++
 		}
-		sortBy(flows[:n], claim)
-		shareAmong(filter(flows[:n], (*flow).mayHaveLeftovers))
-		closeShortLinks(flows[:n])
-		flows = flows[n:]
+		sortBy(rest[:n], claim)
+		shareAmong(filter(rest[:n], (*flow).mayHaveLeftovers))
+		closeShortLinks(rest[:n])
+		rest = rest[n:]
 	}
 	shareAmongBursting(bursting)
 	l.shareAhead(ahead)
+	l.shareStorage(flows)
 }
 
 // offers counts the waiting flows of one source that a decision has looked at, by their kind.
@@ -106,7 +107,7 @@ func sortBy(flows []*flow, priority func(*flow) int) {
 	const indexBits = 24
 	keys := make([]uint64, len(flows)) // since sorting integers is five times as fast as calling a comparison
 	for i, f := range flows {
-		busy := math.Float32bits(float32(max(f.from.out.busyFor(0), 0))) // which rises with the number
+		busy := math.Float32bits(float32(max(f.path[sourceLink].busyFor(0), 0))) // which rises with the number
 		keys[i] = ^(uint64(priority(f))<<32|uint64(busy))<<indexBits | uint64(i)
 	}
 	slices.Sort(keys)
@@ -132,25 +133,29 @@ func shareAmong(flows []*flow) {
 	classify(flows)
 	sortBy(flows, urgency)
 	spreading, part := spreadParts(flows)
-	for _, f := range spreading {
-		f.topUpTo(part(f), f.path.free())
-	}
-	for _, f := range flows {
-		f.topUp(f.path.free())
-		if f.critical && f.taken > 0 {
-			for _, l := range f.path[sourceUplink : destinationUplink+1] {
-				l.limit = l.rate // so that no other flow slows this one
+	inStepWithReads(flows, func() {
+		for _, f := range spreading {
+			f.topUpTo(part(f), f.path.free())
+		}
+		for _, f := range flows {
+			f.topUp(f.path.free())
+			if f.critical && f.taken > 0 {
+				for _, l := range f.path[sourceUplink : destinationUplink+1] {
+					l.limit = l.rate // so that no other flow slows this one
+				}
 			}
 		}
-	}
+	})
 	// Overbooking comes last. What one link cannot really carry would otherwise
 	// be counted on the next, and leave that part empty.
-	for _, f := range spreading {
-		f.topUpTo(part(f)*overbooking, f.path.spare())
-	}
-	for _, f := range flows {
-		f.topUp(f.path.spare())
-	}
+	inStepWithReads(flows, func() {
+		for _, f := range spreading {
+			f.topUpTo(part(f)*overbooking, f.path.spare())
+		}
+		for _, f := range flows {
+			f.topUp(f.path.spare())
+		}
+	})
 
 	// A later job gets what these leave, and may not overbook their links.
 	for _, f := range flows {
@@ -176,7 +181,7 @@ func classify(flows []*flow) {
 		}
 	}
 	for _, f := range flows {
-		f.critical = max(f.from.out.busyFor(0), f.to.in.busyFor(0)) >= criticalFraction*busiest
+		f.critical = max(f.path[sourceLink].busyFor(0), f.path[destinationLink].busyFor(0)) >= criticalFraction*busiest
 		// What one slow flow leaves, others can use. If most are slow the cause is
 		// one that they share, and more flows would only lengthen the pauses.
 		f.yields = f.LagRate > 0 && !f.demanding() && (lagging <= sending/2 || f.LagRate < stalledFraction*f.Share.Rate)
@@ -185,7 +190,7 @@ func classify(flows []*flow) {
 
 // urgency is the flow's claim to more than it needs.
 func urgency(f *flow) int {
-	return bits(f.next.Finish && f.demanding(), f.windsDown(), f.critical, f.begun(), f.Stage == Staged)
+	return bits(f.next.Finish && f.demanding(), f.windsDown(), f.critical, f.begun(), !f.sparesItsLinks(), f.Stage == Staged)
 }
 
 // reserve makes the flow sure of what it needs.
@@ -213,8 +218,8 @@ func (f *flow) countCopy() {
 	if f.LagRate > 0 {
 		copies = maxCopiesPerHost / 2 // a slow move counts for more: if a host's link is the cause, further moves would not help
 	}
-	f.from.out.copies += copies
-	f.to.in.copies += copies
+	f.path[sourceLink].copies += copies
+	f.path[destinationLink].copies += copies
 }
 
 // copiesAtHosts is, for a flow that has not begun, how many copies are in flight at the
@@ -223,12 +228,12 @@ func (f *flow) copiesAtHosts() int {
 	if f.begun() || f.taken > 0 {
 		return 0
 	}
-	return max(f.from.out.copies, f.to.in.copies)
+	return max(f.path[sourceLink].copies, f.path[destinationLink].copies)
 }
 
 // topUp offers the flow that much more, which it takes if it can use it.
 func (f *flow) topUp(more fleet.Rate) {
-	offer := max(min(f.taken+max(more, 0), f.rate), f.next.Rate)
+	offer := max(min(f.taken+max(more, 0), f.rate, cmp.Or(f.ceiling, f.rate)), f.next.Rate)
 	switch {
 	case f.next.Finish && f.windsDown() && !f.demanding():
 		// Its last passes are a few megabytes between round trips. The next move

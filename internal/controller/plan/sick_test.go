@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,5 +143,40 @@ func TestAVMThatCannotFinishTakesNothingOfALinkThatFallsShort(t *testing.T) {
 	}
 	if grants := Schedule(w.Fleet, large); len(grants) != 1 {
 		t.Errorf("after them, the grants are %+v", grants)
+	}
+}
+
+// Slow hosts make their uplink seem as slow as they are.
+func TestOneSlowHostDoesNotCloseAWideUplink(t *testing.T) {
+	w := newWorld(2, 40, 64*fleet.GiB, 400*fleet.Gbit)
+	w.Fleet["r0h0"].ShortOut = Shortfall{Link: 0.75, Uplink: 0.75}
+	w.drain(w.run(quiet("web", fleet.GiB), 2, "r0h0", "r0h1"))
+	Place(w.Fleet, w.moves)
+	w.moves[0].Stage, w.moves[1].Stage, w.moves[1].Setbacks = Copying, Staged, 1
+	if !slices.ContainsFunc(Schedule(w.Fleet, w.moves), func(g Grant) bool { return g.Transfer == w.moves[1] && g.Share.Rate > 0 }) {
+		t.Error("a VM that has failed once waits, although its hosts are idle and so is the uplink")
+	}
+}
+
+// The busy hosts are slow, so they stay the ones with the most left to send.
+func TestMovesThatWaitForBusyHostsKeepNoOtherHostIdle(t *testing.T) {
+	w := newWorld(2, 40, 256*fleet.GiB, 400*fleet.Gbit)
+	hosts := hostsOf("r0", 40)
+	w.drain(w.run(quiet("busy", 16*fleet.GiB), 20*8, hosts[:20]...))
+	w.drain(w.run(quiet("idle", 16*fleet.GiB), 20*4, hosts[20:]...))
+	Place(w.Fleet, w.moves)
+	setUp := map[string]int{}
+	for _, m := range w.moves[:20*8] {
+		if setUp[m.From]++; setUp[m.From] == 1 {
+			m.Stage, m.Share.Rate = Copying, 9*fleet.Gbit
+		} else if setUp[m.From] <= 1+minStaged {
+			m.Stage = Staged
+		}
+	}
+	for _, g := range Schedule(w.Fleet, w.moves) {
+		setUp[g.Transfer.From]++
+	}
+	if len(setUp) != len(hosts) {
+		t.Errorf("%d hosts have nothing to do, although half of the uplink is free", len(hosts)-len(setUp))
 	}
 }

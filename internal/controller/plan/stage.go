@@ -13,9 +13,9 @@ import (
 // are overloaded, and take longer over each, fewer moves start.
 func (l *lane) pickStarts() {
 	allowed := max(int(l.part*maxStaging), minStagingPerLane)
-	waiting := stagedAtUplinks{}
+	waiting := countStaged(l.started)
 	for _, f := range l.started {
-		if waiting.add(f); f.Stage == Staging {
+		if f.Stage == Staging {
 			allowed--
 		}
 	}
@@ -43,7 +43,10 @@ func (l *lane) pickStarts() {
 }
 
 // stagedAtUplinks counts the moves of each job that are set up, and wait for each rack's uplink.
-type stagedAtUplinks map[jobAtUplink]stagedWorkload
+type stagedAtUplinks struct {
+	shared  map[*link]fleet.Rate // of each host's link
+	waiting map[jobAtUplink]stagedWorkload
+}
 
 type jobAtUplink struct {
 	job    *Job
@@ -55,17 +58,36 @@ type stagedWorkload struct {
 	bytes fleet.Bytes
 }
 
-func (s stagedAtUplinks) add(f *flow) {
-	if key := (jobAtUplink{f.Job, f.path[sourceUplink]}); !f.begun() && !f.prepared && !f.Bursting && f.standing == inTurn {
-		s[key] = stagedWorkload{s[key].moves + 1, s[key].bytes + f.cost.Bytes()}
+func countStaged(started []*flow) stagedAtUplinks {
+	s := stagedAtUplinks{map[*link]fleet.Rate{}, map[jobAtUplink]stagedWorkload{}}
+	for _, f := range started {
+		if f.Share.Rate > 0 && !f.windsDown() {
+			s.shared[f.path[sourceLink]] += f.Share.Rate
+			s.shared[f.path[destinationLink]] += f.Share.Rate
+		}
 	}
+	for _, f := range started {
+		s.add(f)
+	}
+	return s
+}
+
+// add leaves out a flow that waits for a busy host. It could not use the uplink, and so must not keep
+// the idle hosts from setting up their moves.
+func (s stagedAtUplinks) add(f *flow) {
+	isBusy := func(l *link) bool { return s.shared[l] > busyHostFraction*l.rate }
+	if f.begun() || f.prepared || f.Bursting || f.standing != inTurn || isBusy(f.path[sourceLink]) || isBusy(f.path[destinationLink]) {
+		return
+	}
+	key := jobAtUplink{f.Job, f.path[sourceUplink]}
+	s.waiting[key] = stagedWorkload{s.waiting[key].moves + 1, s.waiting[key].bytes + f.cost.Bytes()}
 }
 
 // suffice reports whether the flow's uplink has enough moves to choose from without it. A flow
 // that spreads is always wanted, for the sake of its source's cores.
 func (s stagedAtUplinks) suffice(f *flow) bool {
 	uplink := f.path[sourceUplink]
-	staged := s[jobAtUplink{f.Job, uplink}]
+	staged := s.waiting[jobAtUplink{f.Job, uplink}]
 	return staged.moves >= minStagedPerUplink && uplink.wire > 0 && !f.spreads() && uplink.rate.Time(staged.bytes) >= stagedWorkPerUplink
 }
 

@@ -113,12 +113,12 @@ func (f *flow) assess() {
 }
 
 // closeShortLinks marks a link as spent if it carries less than its configured rate while these
-// flows use it. The rest of such a link's rate does not really exist, so another flow would only
-// slow these down.
+// flows use all of that. The rest of such a link's rate does not really exist, so another flow would
+// only slow these down. A wide uplink is not spent by one slow host, although it seems as slow.
 func closeShortLinks(flows []*flow) {
 	for _, f := range flows {
 		for _, l := range f.path {
-			l.spent = l.spent || l.measured < l.rate && f.next.Rate > 0 && !f.yields && !f.Converged
+			l.spent = l.spent || l.measured < l.rate && max(l.given, f.next.Rate) >= l.measured && f.next.Rate > 0 && !f.yields && !f.Converged
 		}
 	}
 }

@@ -95,6 +95,9 @@ const (
 	// wait for it, and would fill it for stagedWorkPerUplink, no more are set up.
 	minStagedPerUplink  = 24
 	stagedWorkPerUplink = time.Second
+
+	// A move waits for a host, and not for the uplink, if so much of that host's link is given out.
+	busyHostFraction = 0.5
 )
 
 // Large fleets (journal/work-follows-changes.md).
@@ -237,3 +240,31 @@ func scale[T time.Duration | fleet.Bytes](n T, factor float64) T { return T(floa
 
 // notableWait is how much of a deadline must have passed before a refusal mentions it. Planning takes less.
 const notableWait = 2 * time.Second
+
+// Reading the shared storage (journal/booking-the-storage.md).
+const (
+	// readsThatMatch is the part of what is read that need not be sent afterwards. Of six real guests'
+	// noted pages, 62 to 99% still held their blocks, and the notes' own check drops most of the rest.
+	readsThatMatch = 0.9
+
+	// Unless the storage's rate is stated, reads leave this part of each link free.
+	unreadUnlessStated = 0.4
+
+	// A move gets no share for less than leastWorthReading, and none below leastReadRate while there is more.
+	leastWorthReading = fleet.MiB
+	leastReadRate     = fleet.MBps
+
+	// A move begins before its turn if leastShareToBeginBy of its memory is on its disks, and it can
+	// read leastReadsPerPage times as fast as it then has to send.
+	leastShareToBeginBy = 0.25
+	leastReadsPerPage   = 2
+
+	// The storage is ample if it has this part of what a lane needs to keep up with its sources.
+	ampleStorage = 0.75
+
+	// A share of the storage is sent to its source only if it has changed by more than this fraction.
+	minStorageChange = 0.03
+)
+
+// multiplesOfStep are the rounds in which flows that read are given more than keeps them in step with their reads.
+var multiplesOfStep = [...]fleet.Rate{1, 1.5, 2.5}

@@ -1,16 +1,12 @@
 package power
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -27,9 +23,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// Evacuate boots a fenced host's VMs on other hosts. It continues if the caller gives up.
-func (d *Driver) Evacuate(call context.Context, host string) (*ferryv1.EvacuateHostResponse, error) {
-	ended := d.evacuations.DoChan(host, func() (any, error) { return d.evacuate(d.Detach(call), host) })
+// Evacuate boots a fenced host's VMs on other hosts, but on none of those to avoid. It continues if the caller gives up.
+func (d *Driver) Evacuate(call context.Context, host string, avoid ...string) (*ferryv1.EvacuateHostResponse, error) {
+	ended := d.evacuations.DoChan(host, func() (any, error) { return d.evacuate(d.Detach(call), host, avoid) })
 	select {
 	case result := <-ended:
 		return result.Val.(*ferryv1.EvacuateHostResponse), result.Err
@@ -47,7 +43,7 @@ func (d *Driver) resumeEvacuations(background *sync.WaitGroup) error {
 		}
 		background.Go(func() {
 			host := strings.TrimPrefix(document.Key, lifecycle.EvacuationPrefix)
-			if _, err := d.Evacuate(d.Ctx, host); err != nil && d.Ctx.Err() == nil {
+			if _, err := d.Evacuate(d.Ctx, host, e.Avoid...); err != nil && d.Ctx.Err() == nil {
 				slog.Warn("cannot finish an evacuation that an earlier leader began", "host", host, "error", err)
 			}
 		})
@@ -55,7 +51,7 @@ func (d *Driver) resumeEvacuations(background *sync.WaitGroup) error {
 	return err
 }
 
-func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHostResponse, error) {
+func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*ferryv1.EvacuateHostResponse, error) {
 	if err := d.proof.CheckNothingIsForgotten(ctx, "the host "+host); err != nil {
 		return nil, err
 	}
@@ -74,8 +70,8 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 
 	response := &ferryv1.EvacuateHostResponse{}
 	var vms []fleet.VM
-	if err := d.editEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
-		earlier, *e = *e, lifecycle.Evacuation{VMs: map[string]lifecycle.OwedBoot{}, Incarnation: d.Fleet.Incarnation(), UnderWay: true}
+	if err := d.owner.EditEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
+		earlier, *e = *e, lifecycle.Evacuation{VMs: map[string]lifecycle.OwedBoot{}, Incarnation: d.Fleet.Incarnation(), UnderWay: true, Avoid: avoid}
 		vms, response.Stopped = d.listToEvacuate(host, earlier)
 		for _, vm := range vms {
 			e.VMs[vm.Name] = lifecycle.OwedBoot{MAC: vm.MAC, Sequence: vm.Sequence}
@@ -96,7 +92,7 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 	close(placed[0])
 	_ = leader.ForEach(vms, func(i int, vm fleet.VM) error {
 		mayBoot := vm.Host == host || earlier.VMs[vm.Name].IsOwedTo(vm) && !vm.Move.UnderWay()
-		now, err := d.evacuateVM(ctx, vm, host, mayBoot, turn{placed[i], sync.OnceFunc(func() { close(placed[i+1]) })})
+		now, err := d.evacuateVM(ctx, vm, host, avoid, mayBoot, turn{placed[i], sync.OnceFunc(func() { close(placed[i+1]) })})
 		mu.Lock()
 		defer mu.Unlock()
 		if err == nil {
@@ -111,7 +107,7 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 	})
 	slices.SortFunc(response.Vms, func(a, b *ferryv1.VM) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
 	slices.SortFunc(response.Left, func(a, b *ferryv1.Blocker) int { return cmp.Compare(a.Subject, b.Subject) })
-	return response, d.editEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
+	return response, d.owner.EditEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
 		maps.DeleteFunc(left, func(name string, owed lifecycle.OwedBoot) bool { return e.VMs[name].MAC != owed.MAC }) // it was stopped meanwhile
 		e.VMs, e.UnderWay = left, false
 	})
@@ -120,7 +116,7 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 // listToEvacuate returns the VMs that a dead host ran or is owed a boot of, and names its others.
 func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms []fleet.VM, stopped []string) {
 	// A backup does not show which VMs have been booted and stopped again since.
-	wasCutShort := earlier.UnderWay && !d.Fleet.Recovery().ForgotSince(earlier.Incarnation)
+	wasCutShort := earlier.UnderWay && !d.Fleet.History.Recovery().ForgotSince(earlier.Incarnation)
 	for _, vm := range d.Fleet.VMs(func(vm fleet.VM) bool {
 		return vm.Host == host || vm.Move.UnderWay() && vm.Move.To == host || earlier.VMs[vm.Name].MAC == vm.MAC
 	}) {
@@ -136,44 +132,19 @@ func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms 
 	return vms, stopped
 }
 
-// oweNoBoot must succeed before a stop is confirmed. The stop of a stopped VM leaves its record as it is.
-func (d *Driver) oweNoBoot(ctx context.Context, vm string) error {
-	return d.editEvacuationsOf(ctx, vm, func(e *lifecycle.Evacuation) { delete(e.VMs, vm) })
-}
-
-func (d *Driver) editEvacuationsOf(ctx context.Context, vm string, edit func(*lifecycle.Evacuation)) error {
-	documents, err := d.Ledger.Documents(ctx, lifecycle.EvacuationPrefix)
-	for _, document := range documents {
-		if bytes.Contains(document.Value, []byte(strconv.Quote(vm))) {
-			host := strings.TrimPrefix(document.Key, lifecycle.EvacuationPrefix)
-			err = errors.Join(err, d.editEvacuation(ctx, host, edit))
-		}
-	}
-	return err
-}
-
-// keepOwingBoot is for a record that gets a new sequence, although its VM has not run since it had the old one.
-func (d *Driver) keepOwingBoot(ctx context.Context, old, next fleet.VM) error {
-	return d.editEvacuationsOf(ctx, old.Name, func(e *lifecycle.Evacuation) {
-		if e.VMs[old.Name].IsOwedTo(old) {
-			e.VMs[old.Name] = lifecycle.OwedBoot{MAC: old.MAC, Sequence: next.Sequence}
-		}
-	})
-}
-
 // takeOverRestart calls off a drain's restart that is still waiting for a dead host to shut its VM down, and
 // frees the room that it keeps.
 func (d *Driver) takeOverRestart(name string) {
-	if vm, _ := d.Fleet.VM(name); d.Fleet.IsRestarting(name) && !vm.Stopped && d.isGone(vm.Host) {
+	if vm, _ := d.Fleet.VM(name); d.Fleet.Work.IsRestarting(name) && !vm.Stopped && d.preflight.IsGone(vm.Host) {
 		d.goals.callOff(name, nil)
-		d.Fleet.FreeRoomOfRestart(name)
+		d.Fleet.Work.FreeRoomOfRestart(name)
 	}
 }
 
 // giveUpStagedCopy has the destination of a dead host's move give up its copy. After a preparation, it
 // would wait a minute for its source.
 func (d *Driver) giveUpStagedCopy(ctx context.Context, vm fleet.VM) {
-	if vm.Move.UnderWay() && d.isGone(vm.Move.From) && !d.isGone(vm.Move.To) {
+	if vm.Move.UnderWay() && d.preflight.IsGone(vm.Move.From) && !d.preflight.IsGone(vm.Move.To) {
 		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
 		defer cancel()
 		request := &agentv1.ConfirmAbsentRequest{Vm: vm.Name, DeadMove: vm.Move.ID}
@@ -203,9 +174,9 @@ func (t turn) await(ctx context.Context) (end func()) {
 
 // evacuateVM boots one of a dead host's VMs elsewhere. Without mayBoot, as for a VM that was moving
 // to the dead host, it only checks that the VM runs.
-func (d *Driver) evacuateVM(ctx context.Context, vm fleet.VM, host string, mayBoot bool, t turn) (now inventory.VM, err error) {
+func (d *Driver) evacuateVM(ctx context.Context, vm fleet.VM, host string, avoid []string, mayBoot bool, t turn) (now inventory.VM, err error) {
 	defer t.end()
-	p := newPursuit(lifecycle.Goal{VM: vm.Name, Running: true, Evacuates: true})
+	p := newPursuit(lifecycle.Goal{Kind: lifecycle.Evacuate, VM: vm.Name, Avoid: strings.Join(avoid, " ")})
 	if !mayBoot {
 		t.end()
 		if err = d.observe(ctx, p); err == nil && p.vm.Stopped {
@@ -234,13 +205,4 @@ func bootEvent(kind string, vm fleet.VM, from, to string, err error) *ferryv1.Ev
 		delete(event.Details, "to")
 	}
 	return event
-}
-
-// editEvacuation may call edit more than once.
-func (d *Driver) editEvacuation(ctx context.Context, host string, edit func(*lifecycle.Evacuation)) error {
-	err := d.Ledger.UpdateDocument(ctx, lifecycle.EvacuationPrefix+host, func(old []byte) ([]byte, error) { return lifecycle.EditEvacuation(old, edit) })
-	if err != nil {
-		return fmt.Errorf("record the evacuation of %s: %w", host, err)
-	}
-	return nil
 }

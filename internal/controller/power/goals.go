@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -48,7 +49,7 @@ func (b *goalBook) add(p *pursuit) (first []*pursuit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, other := range b.pursuits[p.order.VM] {
-		if reboots := other.order.IsReboot(); reboots && p.order.IsReboot() || !reboots && other.resumed && p.order.Running {
+		if reboots := other.order.IsReboot(); reboots && p.order.IsReboot() || !reboots && other.resumed && p.order.Boots() {
 			first = append(first, other)
 		}
 	}
@@ -106,7 +107,7 @@ func (b *goalBook) callOff(name string, stop *pursuit) (off []*pursuit, stored *
 	for _, p := range b.pursuits[name] {
 		if p == stop {
 			p.document = nil
-		} else if p.order.Running && (!p.order.New || p.resumed) {
+		} else if p.order.Boots() && (p.order.Kind != lifecycle.Create || p.resumed) {
 			p.calledOff.Store(true)
 			off = append(off, p)
 		}
@@ -147,13 +148,13 @@ func awaitAll(ctx context.Context, writes ...*wait.Batch) error {
 	return nil
 }
 
-// carryPendingBoot keeps a VM on the evacuations' lists after a failed boot has raised its sequence. It goes by
+// carryPendingBootPastFailure keeps a VM on the evacuations' lists after a failed boot has raised its sequence. It goes by
 // the sequence in the goal, which was stored before that boot, so any leader can do it.
-func (d *Driver) carryPendingBoot(ctx context.Context, p *pursuit) error {
-	if p.goal.Evacuates || p.vm.Name == "" {
+func (d *Driver) carryPendingBootPastFailure(ctx context.Context, p *pursuit) error {
+	if p.goal.Kind == lifecycle.Evacuate || p.vm.Name == "" {
 		return nil // an evacuation notes all its failures at once, and a VM that is gone is owed nothing
 	}
 	ordered := p.vm.VM
 	ordered.MAC, ordered.Sequence = p.goal.MAC, p.goal.Sequence
-	return d.keepOwingBoot(ctx, ordered, p.vm.VM)
+	return d.owner.CarryPendingBoot(ctx, ordered, p.vm.VM)
 }

@@ -32,16 +32,16 @@ func (d *Driver) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (*fer
 	}
 	vms, err := d.eachVM(ctx, req.Names, func(name string) error {
 		defer d.Jobs.Unprepare(ctx, name, "the VM is being stopped")()
-		if err := d.awaitTakeBack(ctx, name); err != nil {
+		if err := d.Domains.AwaitTakeBack(ctx, name); err != nil {
 			return err
 		}
-		goal := lifecycle.Goal{VM: name, Ends: true, Grace: grace, Running: req.ToStartAgain, Sequence: req.Sequences[name]}
-		if vm, _ := d.Fleet.VM(name); goal.Running {
-			goal.Avoid = strings.Join(d.Jobs.ExclusionsOf(vm.Host), " ")
+		goal := lifecycle.Goal{Kind: lifecycle.Stop, VM: name, Grace: grace, Sequence: req.Sequences[name]}
+		if vm, _ := d.Fleet.VM(name); req.ToStartAgain {
+			goal.Kind, goal.Avoid = lifecycle.Reboot, strings.Join(d.Jobs.ExclusionsOf(vm.Host), " ")
 		}
 		_, err := d.Reach(ctx, goal)
 		if err == nil && !req.ToStartAgain {
-			err = d.oweNoBoot(ctx, name)
+			err = d.owner.CancelPendingBoot(ctx, name)
 		}
 		return err
 	})
@@ -56,7 +56,7 @@ func (d *Driver) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest) (*f
 	if err := d.proof.CheckGroupsAreWhole(ctx, req.Names); err != nil {
 		return nil, err
 	}
-	if _, err := d.Fleet.HostsOf(req.At); err != nil {
+	if _, err := d.Fleet.Lookup.HostsOf(req.At); err != nil {
 		return nil, err
 	}
 	if req.Fenced {
@@ -65,7 +65,7 @@ func (d *Driver) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest) (*f
 		}
 	}
 	vms, err := d.eachVM(ctx, req.Names, func(name string) error {
-		_, err := d.Reach(ctx, lifecycle.Goal{VM: name, Running: true, At: req.At, Fenced: req.Fenced, NewDisk: req.NewDisk, LoseState: req.LoseState})
+		_, err := d.Reach(ctx, lifecycle.Goal{Kind: lifecycle.Start, VM: name, At: req.At, Fenced: req.Fenced, NewDisk: req.NewDisk, LoseState: req.LoseState})
 		return err
 	})
 	return &ferryv1.StartVMsResponse{Vms: vms}, err
@@ -76,7 +76,7 @@ func (d *Driver) eachVM(ctx context.Context, names []string, do func(name string
 	if len(names) == 0 {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the VMs or groups")
 	}
-	vms, err := d.Fleet.VMsNamed(names)
+	vms, err := d.Fleet.Lookup.VMsNamed(names)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "--lose-writes only decides which disk is true; give --boot, --resume or --fenced in a second command")
 	}
 	if req.LoseWrites != "" && req.Name == "" {
-		return &ferryv1.RecoverVMResponse{LostWrites: true}, d.Disks.GiveUpHost(ctx, req.LoseWrites)
+		return &ferryv1.RecoverVMResponse{LostWrites: true}, d.Disks.Survey.GiveUpHost(ctx, req.LoseWrites)
 	}
 	if req.Fenced {
 		if err := d.proof.CheckFenceOfRecovery(ctx, req.Name); err != nil {
@@ -112,11 +112,11 @@ func (d *Driver) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool
 		return nil, err
 	}
 	if fenced {
-		if err := d.checkNoOtherHostHolds(vm, true); err != nil {
+		if err := d.owner.CheckNoOtherHostHolds(vm, true); err != nil {
 			return nil, err
 		}
 	} else if vm.Move.UnderWay() && vm.Incarnation != d.Fleet.Incarnation() {
-		if err := d.checkHasNotMovedOn(ctx, vm); err != nil {
+		if err := d.owner.CheckHasNotMovedOn(ctx, vm); err != nil {
 			return nil, err
 		}
 		fenced = true // which the source cannot find out for itself
@@ -126,7 +126,7 @@ func (d *Driver) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool
 	if err != nil {
 		return nil, outcome.FromAgent("recover "+vm.Name, vm.Host, err)
 	}
-	d.Fleet.Ask(ctx, vm.Host) // or a listing would still say in-doubt
+	d.Fleet.Poller.Ask(ctx, vm.Host) // or a listing would still say in-doubt
 	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
 	vm.Sequence = recovered.Msg.Sequence
 	vm.Move = fleet.Move{}
@@ -137,48 +137,8 @@ func (d *Driver) recoverByBooting(ctx context.Context, vm inventory.VM, fenced b
 	if vm.State != ferryv1.InDoubt && vm.State != ferryv1.Lost {
 		return nil, d.notRecoverable(vm)
 	}
-	now, err := d.Reach(ctx, lifecycle.Goal{VM: vm.Name, Running: true, InPlace: true, Discards: true, Fenced: fenced})
+	now, err := d.Reach(ctx, lifecycle.Goal{Kind: lifecycle.Revive, VM: vm.Name, Discards: true, Fenced: fenced})
 	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now.VM, now.State), Booted: now.Permit != vm.Permit}, err
-}
-
-// checkHasNotMovedOn fails unless every host but the source has reported that it holds no copy of
-// the VM. It is for a move that began under an earlier incarnation of the store.
-func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
-	const cure = "try: once every host has reported, repeat this command; or once every other host has reported or is powered off, add --fenced"
-	if source, _ := d.Fleet.Host(vm.Host); !source.Report.CopyOf(vm.Name).GetInDoubt() {
-		return outcome.Refusef("%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
-	}
-	if to, _ := d.Fleet.Host(vm.Move.To); !to.Report.Answered() || !to.Vouched {
-		return outcome.Refusef("%s may be running on %s, which has not reported since the store began again\n  %s", vm.Name, vm.Move.To, cure)
-	}
-	if other, mayRun := d.Fleet.MayAlsoRun(vm); mayRun {
-		return outcome.Refusef("the store began again while %s was moving, so the VM may have moved on to %s, which has not reported since\n  %s", vm.Name, other.Name, cure)
-	}
-	if err := d.proof.CheckRunsNowhereElse(ctx, vm, false); err != nil {
-		return err
-	}
-	if err := d.checkNoOtherHostHolds(vm, false); err != nil {
-		return err
-	}
-	// A host that has vouched has first claimed the record of any copy that it runs.
-	if err := d.Fleet.Sync(ctx); err != nil {
-		return err
-	}
-	if now, _ := d.Fleet.VM(vm.Name); now != vm {
-		return outcome.Refusef("the record of %s has just changed\n  try: check `ferry vm list %[1]s`, and repeat this command", vm.Name)
-	}
-	return nil
-}
-
-// checkNoOtherHostHolds fails if any host but a VM's source has reported a copy of it. A fence overrules
-// only the last report of a host that has since fallen silent.
-func (d *Driver) checkNoOtherHostHolds(vm fleet.VM, fenced bool) error {
-	for _, h := range d.Fleet.Hosts("") {
-		if h.Name != vm.Host && h.Report.CopyOf(vm.Name) != nil && (h.Report.Answered() || !fenced) {
-			return outcome.Refusef("%s holds a copy of %s\n  try: restore the network between %[1]s, %[3]s and the store, and the move finishes by itself", h.Name, vm.Name, vm.Host)
-		}
-	}
-	return nil
 }
 
 // CloseLostMove ends the open move of a domain that runs nowhere. The domain goes back to its
@@ -194,19 +154,19 @@ func (d *Driver) CloseLostMove(ctx context.Context, record fleet.VM) error {
 	if err != nil || vm.VM != record || vm.State != ferryv1.Lost || vm.Stale || !vm.Move.UnderWay() {
 		return errors.Join(outcome.ErrRecordChanged, err)
 	}
-	if err := errors.Join(d.checkNoCopyRuns(ctx, vm, lifecycle.Goal{}), d.checkNotStrayed(record)); err != nil {
+	if err := errors.Join(d.owner.CheckNoCopyRuns(ctx, vm, lifecycle.Goal{}), d.checkNotStrayed(record)); err != nil {
 		return err
 	}
 	if err := d.Disks.Locate(ctx, record); err != nil { // if that gives the domain to its destination, the record has changed
 		return err
 	}
-	_, err = d.renew(ctx, record, func(*fleet.VM) {})
+	_, err = d.owner.Renew(ctx, record, func(*fleet.VM) {})
 	return err
 }
 
 // checkNotStrayed fails if libvirt runs a domain on the destination of its move, without Ferry.
 func (d *Driver) checkNotStrayed(vm fleet.VM) error {
-	if slices.ContainsFunc(d.Fleet.Strayed(vm.Move.To), func(other fleet.VM) bool { return other.Name == vm.Name }) {
+	if slices.ContainsFunc(d.Fleet.Domains.Strayed(vm.Move.To), func(other fleet.VM) bool { return other.Name == vm.Name }) {
 		return outcome.Refusef("libvirt has started %s again on %s\n  try: ferry vm delete %[1]s discards the paused copy; then ferry vm adopt %[1]s --at %[2]s", vm.Name, vm.Move.To)
 	}
 	return nil

@@ -12,6 +12,10 @@ const (
 	// maxHostsOfferedDisks bounds how long a restarted VM stays down while its destinations fail. It is a guess.
 	maxHostsOfferedDisks = 3
 
+	// maxSourceFailures does the same for a source that answers its polls, and fails to send the disks.
+	// With retryInterval, it gives an agent that has just restarted about 5 s. It is a guess.
+	maxSourceFailures = 10
+
 	// reconnectTimeout bounds one try at connecting an External VM again. The next poll
 	// tries once more. It is a guess.
 	reconnectTimeout = time.Second
@@ -20,11 +24,6 @@ const (
 	// That is about how long 4,000 hosts take to report to a store that has restarted.
 	persistFor    = 30 * time.Second
 	retryInterval = 500 * time.Millisecond
-
-	// Hosts' reports are searched for changed and held domains every definitionsInterval, and no host is
-	// visited again within revisitInterval, by when it has reported anew. Both are guesses.
-	definitionsInterval = 250 * time.Millisecond
-	revisitInterval     = 2 * time.Second
 
 	// maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.
 	maxGrace = time.Hour
@@ -35,6 +34,3 @@ const (
 	// pursuitTimeout bounds the work on one goal, beyond its guest's grace. It is a guess that outlasts any boot.
 	pursuitTimeout = 15 * time.Minute
 )
-
-// findUnsavedInterval is how often the leader looks for shut-off domains whose hosts have saved no definition. It is a guess.
-const findUnsavedInterval = 5 * time.Second

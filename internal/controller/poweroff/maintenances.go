@@ -17,7 +17,7 @@ func (c *Checker) KeepCheckingMaintenances() {
 	}
 	for rest := maintenanceCheckInterval; wait.For(c.Ctx, rest); {
 		began := time.Now()
-		if c.Fleet.SomeMayHaveCaughtUp() {
+		if c.Fleet.Routes.SomeMayHaveCaughtUp() {
 			c.confirmed.Refresh(c.Ctx)
 		}
 		for _, place := range c.Jobs.PlacesToCheck() {

@@ -84,13 +84,13 @@ func (c *Checker) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffR
 // could send to those VMs know where to?
 func (c *Checker) CheckNow(ctx context.Context, place string) (*ferryv1.CheckPowerOffResponse, error) {
 	began := time.Now()
-	hosts, err := c.Fleet.HostsOf(place)
+	hosts, err := c.Fleet.Lookup.HostsOf(place)
 	if err != nil {
 		return nil, err
 	}
 	open := c.Jobs.OpenHosts(inventory.Names(hosts))
 	inbound := c.movesTowards(inventory.Names(hosts))
-	unaccounted := c.Fleet.Survey(ctx, place)
+	unaccounted := c.Fleet.Vouching.Survey(ctx, place)
 	blockers, err := c.copiesAt(ctx, place)
 	if err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (c *Checker) CheckNow(ctx context.Context, place string) (*ferryv1.CheckPow
 	if err := c.Fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	hostsNow, err := c.Fleet.HostsOf(place)
+	hostsNow, err := c.Fleet.Lookup.HostsOf(place)
 	if err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
@@ -198,7 +198,9 @@ func (c *Checker) movesTowards(hosts []string) (blockers []*ferryv1.Blocker) {
 // taken to be powered off only because an operator said so.
 func (c *Checker) vmsOnDownHosts(place string) (warnings []string) {
 	for _, h := range c.Fleet.Hosts(place) {
-		if h.Down && h.Report.Silent() && h.Used > 0 {
+		if h.Used > 0 && c.Fleet.Vouching.IsFenced(h.Name) {
+			warnings = append(warnings, fmt.Sprintf("the ledger still has VMs on %s, which is fenced, so they are down until they boot elsewhere: ferry host evacuate %[1]s --fenced", h.Name))
+		} else if h.Down && h.Report.Silent() && h.Used > 0 {
 			warnings = append(warnings, fmt.Sprintf("the ledger still has VMs on %s, which is declared down; if only its agent has stopped, they are running: ferry host up %[1]s", h.Name))
 		}
 	}
@@ -208,17 +210,17 @@ func (c *Checker) vmsOnDownHosts(place string) (warnings []string) {
 // copiesAt asks the hosts themselves what they hold, since the ledger may have
 // been restored from a backup.
 func (c *Checker) copiesAt(ctx context.Context, target string) (blockers []*ferryv1.Blocker, err error) {
-	hosts, err := c.Fleet.HostsOf(target)
+	hosts, err := c.Fleet.Lookup.HostsOf(target)
 	if err != nil {
 		return nil, err
 	}
 	withAgents := inventory.Names(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() }))
-	c.Fleet.Ask(ctx, withAgents...)
+	c.Fleet.Poller.Ask(ctx, withAgents...)
 	c.hosts.RetractFalseDowns(ctx) // now, since the next check may find the agent stopped
 	if err := c.Fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	for _, disks := range c.Fleet.UnsettledDisks() {
+	for _, disks := range c.Fleet.Reports.UnsettledDisks() {
 		if slices.Contains(withAgents, disks.Host) || disks.Label.Handover().AwaitsPeer() && slices.Contains(withAgents, disks.Label.GetPeer()) {
 			blockers = append(blockers, disks.Blocker())
 		}
@@ -233,7 +235,7 @@ func (c *Checker) copiesAt(ctx context.Context, target string) (blockers []*ferr
 		case h.Report.Silent() || !known:
 			blockers = append(blockers, inventory.Unheard(name))
 		default:
-			for _, vm := range c.Fleet.BootingOn(name) {
+			for _, vm := range c.Fleet.Work.BootingOn(name) {
 				if h.Report.CopyOf(vm) == nil {
 					blockers = append(blockers, &ferryv1.Blocker{
 						Kind: ferryv1.BlockedByHost, Subject: vm,
@@ -241,7 +243,7 @@ func (c *Checker) copiesAt(ctx context.Context, target string) (blockers []*ferr
 					})
 				}
 			}
-			blockers = append(blockers, c.Fleet.Unmanaged(name)...)
+			blockers = append(blockers, c.Fleet.Domains.Unmanaged(name)...)
 			for _, leftover := range h.Report.Leftovers {
 				blockers = append(blockers, inventory.LeftoverBlocker(name, leftover))
 			}
@@ -275,7 +277,9 @@ func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnati
 	case held.InDoubt:
 		return blocker("%s is in doubt, and %s holds the only copy that is known to exist", "see `ferry recover --help`, recover "+held.Vm+", and drain again")
 	case gate == fleet.Released && settledElsewhere && vm.Hypervisor == fleet.Libvirt:
-		return blocker("%s has left %s, which has yet to give up its definition", "wait a few seconds, and check again")
+		leaving := blocker("%s has left %s, which has yet to give up its definition", "wait a few seconds, and check again")
+		leaving.Kind = ferryv1.BlockedByLeaving
+		return leaving
 	case gate == fleet.Released && settledElsewhere:
 		return nil
 	case gate == fleet.Released:

@@ -10,7 +10,7 @@ import (
 // hosts drop what a removed host redirects, and no check sees its copies. A host that is silent is
 // past asking, and other hosts are not asked about one that is declared down.
 func (c *Checker) CheckMayRemove(ctx context.Context, name string) error {
-	c.Fleet.Ask(ctx, name)
+	c.Fleet.Poller.Ask(ctx, name)
 	h, _ := c.Fleet.Host(name)
 	if !h.Report.Answered() {
 		return nil

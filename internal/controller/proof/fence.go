@@ -21,7 +21,7 @@ func (p *Prover) CheckPoweredOff(ctx context.Context, names ...string) error {
 	if err := p.CheckSilent(ctx, names...); err != nil {
 		return err
 	}
-	return p.CheckPowerSwitches(ctx, p.withAgents(names), p.Fleet.IsFenced)
+	return p.CheckPowerSwitches(ctx, p.withAgents(names), p.Fleet.Vouching.IsFenced)
 }
 
 func (p *Prover) withAgents(names []string) []inventory.Host {
@@ -30,7 +30,7 @@ func (p *Prover) withAgents(names []string) []inventory.Host {
 
 // CheckSilent fails if the agent or the kernel of any of these hosts answers.
 func (p *Prover) CheckSilent(ctx context.Context, names ...string) error {
-	p.Fleet.Ask(ctx, names...)
+	p.Fleet.Poller.Ask(ctx, names...)
 	hosts := p.withAgents(names)
 	for _, h := range hosts {
 		if h.Report.Answered() {
@@ -58,19 +58,19 @@ func (p *Prover) checkFence(ctx context.Context, names []string, destination str
 	held := map[string][]string{} // by host
 	mayRunAnywhere := false
 	for _, name := range names {
-		vms, _ := p.Fleet.VMsNamed([]string{name})                 // the command itself reports a name that it cannot use
+		vms, _ := p.Fleet.Lookup.VMsNamed([]string{name})          // the command itself reports a name that it cannot use
 		if vm, known := p.Fleet.VM(name); known && len(vms) == 0 { // a group has the name too, and some calls name only VMs
 			vms = append(vms, vm)
 		}
 		for _, vm := range vms {
-			_, mayAlsoRun := p.Fleet.MayAlsoRun(vm)
+			_, mayAlsoRun := p.Fleet.Vouching.MayAlsoRun(vm)
 			mayRunAnywhere = mayRunAnywhere || mayAlsoRun
 			for _, host := range inventory.Holders(vm) {
 				held[host] = append(held[host], vm.Name)
 			}
 		}
 	}
-	p.Fleet.Ask(ctx, slices.Sorted(maps.Keys(held))...)
+	p.Fleet.Poller.Ask(ctx, slices.Sorted(maps.Keys(held))...)
 	for probed := map[string]bool{}; ; { // probes take seconds, in which another host may fall silent
 		var silent []inventory.Host
 		for _, h := range p.Fleet.HostsWhere(func(h *inventory.Host) bool {

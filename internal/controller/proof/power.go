@@ -17,7 +17,7 @@ func (p *Prover) checkHostsHaveNoPower(ctx context.Context, hosts []inventory.Ho
 	if err := p.CheckNoKernelAnswers(ctx, hosts...); err != nil {
 		return err
 	}
-	return p.CheckPowerSwitches(ctx, hosts, p.Fleet.IsFenced)
+	return p.CheckPowerSwitches(ctx, hosts, p.Fleet.Vouching.IsFenced)
 }
 
 // CheckPowerSwitches fails unless the fence agent, if there is one, reports each host as off.

@@ -44,30 +44,30 @@ func (p *Prover) AdvanceRecovery(ctx context.Context) (recovery.State, error) {
 	if err != nil || !current.Recovering() {
 		return current, err
 	}
-	return p.Backup.Complete(ctx, func() bool { return len(p.Fleet.Unvouched()) == 0 })
+	return p.Backup.Complete(ctx, func() bool { return len(p.Fleet.History.Unvouched()) == 0 })
 }
 
 // proveIntact tells the inventory if the store has lost nothing: a controller's backup agrees with
 // the ledger, no host that answers has a later checkpoint, and the records explain every route
 // that leads to a host which has not reported.
 func (p *Prover) proveIntact(ctx context.Context) error {
-	if !p.Fleet.Recovery().Heard {
+	if !p.Fleet.History.Recovery().Heard {
 		if err := p.Checkpoints.HearHeralds(ctx); err != nil {
 			return err
 		}
 	}
-	switch current := p.Fleet.Recovery(); {
-	case p.Fleet.IsIntact() && len(p.Checkpoints.UnreadLists(current)) > 0:
+	switch current := p.Fleet.History.Recovery(); {
+	case p.Fleet.Vouching.IsIntact() && len(p.Checkpoints.UnreadLists(current)) > 0:
 		_, err := p.Checkpoints.ReadLists(ctx) // which takes the proof back, if a late host knows better
 		return err
-	case p.Fleet.IsIntact() || !current.SeemsIntact():
+	case p.Fleet.Vouching.IsIntact() || !current.SeemsIntact():
 		return nil
 	}
-	p.Fleet.AskUnasked(ctx)
-	addr, searched, errRoutes := p.Fleet.FindForgottenVM(ctx)
+	p.Fleet.Poller.AskUnasked(ctx)
+	addr, searched, errRoutes := p.Fleet.History.FindForgottenVM(ctx)
 	current, err := p.Checkpoints.ReadLists(ctx)
 	if err = cmp.Or(err, errRoutes); err == nil && searched && addr == "" && len(p.Checkpoints.UnreadLists(current)) == 0 {
-		p.Fleet.NoteIntact(current.Incarnation)
+		p.Fleet.Vouching.NoteIntact(current.Incarnation)
 		_, err = p.SaveVouched(ctx)
 	}
 	return err

@@ -34,7 +34,7 @@ type Prover struct {
 	FindLiveKernel func(context.Context, []inventory.Host) (alive inventory.Host, witness string, err error)
 
 	// FenceAgent reads hosts' power switches. It is nil if the operator has named none.
-	FenceAgent *fencing.Agent
+	FenceAgent fencing.Switches
 
 	savingVouched sync.Mutex
 }
@@ -61,7 +61,7 @@ func awaitReports(ctx context.Context, check func() (mayPass bool, err error)) e
 func (p *Prover) FindGapInLedger(ctx context.Context, subject string) (mayPass bool, err error) {
 	current, err := p.AdvanceRecovery(ctx)
 	if err == nil && !current.Recovering() && !current.Searched { // any host may have a newer list
-		p.Fleet.AskUnasked(ctx)
+		p.Fleet.Poller.AskUnasked(ctx)
 		current, err = p.AdvanceRecovery(ctx)
 	}
 	if err != nil {
@@ -77,11 +77,11 @@ func (p *Prover) FindGapInLedger(ctx context.Context, subject string) (mayPass b
 		return true, outcome.Refusef("%s may know of a forgotten host on which a VM has %s, and has not shown its list of hosts\n  try: repeat this command in a few seconds; if that does not help, run `ferry doctor` on %[1]s, or stop its agent", unread[0].Name, subject)
 	}
 	if unheard := p.Checkpoints.UnheardHeralds(); len(unheard) > 0 {
-		if unvouched := p.Fleet.Unvouched(); len(unvouched) > 0 && !p.Fleet.IsIntact() {
+		if unvouched := p.Fleet.History.Unvouched(); len(unvouched) > 0 && !p.Fleet.Vouching.IsIntact() {
 			return !unvouched[0].Down, outcome.Refusef("the store has begun again, and most of the hosts that would know if it had forgotten a VM that has %s do not answer: %s\n  try: start their agents; or confirm that each host which has not reported, such as %s, is powered off, and run ferry host down %[3]s --fenced; then repeat this command", subject, strings.Join(unheard, ", "), unvouched[0].Name)
 		}
 	}
-	switch addr, searched, err := p.Fleet.FindForgottenVM(ctx); {
+	switch addr, searched, err := p.Fleet.History.FindForgottenVM(ctx); {
 	case err != nil:
 		return true, outcome.Refusef("Ferry cannot tell whether the store has forgotten a VM that has %s: %v\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", subject, err)
 	case addr != "":
@@ -127,7 +127,7 @@ func (p *Prover) CheckHostIsLatest(ctx context.Context, vm fleet.VM) error {
 
 // CheckNothingIsForgotten is awaitRecovery, but waits for no host after a restart that has lost nothing.
 func (p *Prover) CheckNothingIsForgotten(ctx context.Context, subject string) error {
-	if p.Fleet.Recovery().Recovering() && p.proveIntact(ctx) == nil && p.Fleet.IsIntact() {
+	if p.Fleet.History.Recovery().Recovering() && p.proveIntact(ctx) == nil && p.Fleet.Vouching.IsIntact() {
 		return nil
 	}
 	return p.awaitRecovery(ctx, subject)
@@ -150,7 +150,7 @@ func (p *Prover) CheckAllToMoveAreKnown(ctx context.Context, names []string) err
 	return awaitReports(ctx, func() (bool, error) {
 		unsure := slices.IndexFunc(names, func(name string) bool {
 			_, isVM := p.Fleet.VM(name)
-			return !isVM && !p.Fleet.HasAllOfGroup(name)
+			return !isVM && !p.Fleet.History.HasAllOfGroup(name)
 		})
 		if unsure < 0 {
 			return false, nil
@@ -163,7 +163,7 @@ func (p *Prover) CheckAllToMoveAreKnown(ctx context.Context, names []string) err
 }
 
 func (p *Prover) blameUnvouched(subject string) (mayPass bool, err error) {
-	hosts := p.Fleet.Unvouched()
+	hosts := p.Fleet.History.Unvouched()
 	if len(hosts) == 0 {
 		return true, outcome.Refusef("the store may have forgotten a VM that has %s, and the hosts are still reporting\n  try: repeat this command in a few seconds", subject)
 	}
@@ -179,7 +179,7 @@ func (p *Prover) blameUnvouched(subject string) (mayPass bool, err error) {
 }
 
 func (p *Prover) IsUnvouched(host string) bool {
-	return slices.ContainsFunc(p.Fleet.Unvouched(), func(h inventory.Host) bool { return h.Name == host })
+	return slices.ContainsFunc(p.Fleet.History.Unvouched(), func(h inventory.Host) bool { return h.Name == host })
 }
 
 // CheckRunsNowhereElse fails if the VM may be running on a host that its record does not name. A
@@ -189,16 +189,16 @@ func (p *Prover) IsUnvouched(host string) bool {
 // Call it before booting a VM afresh, and before giving its record a new permit to run, which no
 // host with an older permit can overrule.
 func (p *Prover) CheckRunsNowhereElse(ctx context.Context, vm fleet.VM, fenced bool) error {
-	if p.Fleet.IsUnproven(vm) {
+	if p.Fleet.Vouching.IsUnproven(vm) {
 		_ = p.proveIntact(ctx) // without the proof, every host must have reported
 	}
-	switch other, mayRun := p.Fleet.MayAlsoRun(vm); {
+	switch other, mayRun := p.Fleet.Vouching.MayAlsoRun(vm); {
 	case mayRun && !other.Down:
 		return outcome.Refusef("the store has restarted or been restored, and %s may run on a host that has not reported since, such as %s\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, other.Name)
 	case mayRun && !fenced:
 		return outcome.Refusef("the store has restarted or been restored, and %s may run on %s, which is declared down and has not reported since\n  try: confirm that every host that is declared down is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, other.Name)
 	}
-	switch addr, err := p.Fleet.FindForgottenHost(ctx, vm); {
+	switch addr, err := p.Fleet.Vouching.FindForgottenHost(ctx, vm); {
 	case err != nil && ctx.Err() == nil:
 		return outcome.Refusef("the store has restarted or been restored, and Ferry cannot tell whether it has forgotten a host on which %s runs: %v\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, err)
 	case addr != "":

@@ -22,7 +22,7 @@ func (p *Prover) InheritVouched(ctx context.Context) error {
 	}
 	var vouched inventory.Vouched
 	if json.Unmarshal(document, &vouched) == nil {
-		p.Fleet.InheritVouched(vouched)
+		p.Fleet.Vouching.InheritVouched(vouched)
 	}
 	return nil
 }
@@ -31,7 +31,7 @@ func (p *Prover) InheritVouched(ctx context.Context) error {
 func (p *Prover) KeepSavingVouched(ctx context.Context) {
 	var saved inventory.Vouched
 	for wait.For(ctx, saveVouchedInterval) {
-		vouched := p.Fleet.Vouched()
+		vouched := p.Fleet.Vouching.Vouched()
 		if reflect.DeepEqual(vouched, saved) {
 			continue
 		}
@@ -47,7 +47,7 @@ func (p *Prover) KeepSavingVouched(ctx context.Context) {
 func (p *Prover) SaveVouched(ctx context.Context) (inventory.Vouched, error) {
 	p.savingVouched.Lock()
 	defer p.savingVouched.Unlock()
-	vouched := p.Fleet.Vouched()
+	vouched := p.Fleet.Vouching.Vouched()
 	document, err := json.Marshal(vouched)
 	if err == nil {
 		err = p.Ledger.PutDocument(ctx, vouchedKey, document)

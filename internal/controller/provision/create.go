@@ -92,7 +92,7 @@ func (c *Creator) ensureRunning(ctx context.Context, name string) (inventory.VM,
 	if host, _ := c.Fleet.Host(vm.Host); host.ThirdParty {
 		return vm, c.mender.CheckNotQuarantined(ctx, vm.VM)
 	}
-	return c.power.Reach(ctx, lifecycle.Goal{VM: name, Running: true, InPlace: true})
+	return c.power.Reach(ctx, lifecycle.Goal{Kind: lifecycle.Revive, VM: name})
 }
 
 // checkHostsAnswer fails if a host that is asked for by name does not answer, before
@@ -100,7 +100,7 @@ func (c *Creator) ensureRunning(ctx context.Context, name string) (inventory.VM,
 func (c *Creator) checkHostsAnswer(ctx context.Context, wanted []*ferryv1.NewVM) error {
 	for _, w := range wanted {
 		if h, _ := c.Fleet.Host(w.At); h.Report.Silent() {
-			c.Fleet.Insist(ctx, w.At)
+			c.Fleet.Poller.Insist(ctx, w.At)
 		}
 		if h, _ := c.Fleet.Host(w.At); h.Report.Silent() {
 			return outcome.FromAgent("create "+w.Spec.GetName(), w.At, h.Report.Err)
@@ -236,7 +236,7 @@ func (c *Creator) record(ctx context.Context, vms []power.NewVM) (map[string]pow
 	for i, vm := range vms {
 		specs[i] = vm.Spec
 	}
-	if err := c.Fleet.CheckNamesStayClear(specs); err != nil {
+	if err := c.Fleet.Lookup.CheckNamesStayClear(specs); err != nil {
 		return nil, err
 	}
 	floor, err := c.Ledger.Floor(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 
@@ -48,7 +49,51 @@ func (c *Creator) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomainsReq
 	if err := wishes.CheckUsed(domains); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	return c.adoptFound(ctx, found, wishes, len(req.Join) > 0)
+}
 
+// AdoptStarted is AdoptDomains on a host's word alone, for domains of that host which may have ended
+// since. It adopts none that has the UUID of another VM, whose own directories and records it would get.
+func (c *Creator) AdoptStarted(ctx context.Context, req *ferryv1.AdoptDomainsRequest) (*ferryv1.AdoptDomainsResponse, error) {
+	wishes, err := adoption.Parse(req)
+	if err != nil {
+		return nil, err
+	}
+	found, err := c.findDomains(ctx, req.At, nil)
+	if err != nil {
+		return nil, err
+	}
+	failures, nameOf := map[string]string{}, map[string]string{}
+	for _, name := range req.Names {
+		failures[name] = "libvirt no longer runs it"
+	}
+	for _, domain := range found {
+		nameOf[domain.Uuid] = domain.Name
+	}
+	for vm := range c.Fleet.All() {
+		if _, wanted := nameOf[vm.Domain.UUID]; wanted {
+			nameOf[vm.Domain.UUID] = vm.Name
+		}
+	}
+	found = slices.DeleteFunc(found, func(domain foundDomain) bool {
+		if _, wanted := failures[domain.Name]; !wanted {
+			return true
+		}
+		if other := nameOf[domain.Uuid]; other != domain.Name {
+			failures[domain.Name] = fmt.Sprintf("%s has the same UUID; if the domain has been renamed, run `ferry vm release %[1]s`", other)
+			return true
+		}
+		delete(failures, domain.Name)
+		return false
+	})
+	response, err := c.adoptFound(ctx, found, wishes, false)
+	if err == nil {
+		maps.Copy(response.Failures, failures)
+	}
+	return response, err
+}
+
+func (c *Creator) adoptFound(ctx context.Context, found []foundDomain, wishes adoption.Wishes, joins bool) (_ *ferryv1.AdoptDomainsResponse, err error) {
 	var names []string
 	for _, domain := range found {
 		names = append(names, domain.Name)
@@ -57,7 +102,7 @@ func (c *Creator) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomainsReq
 		return nil, err
 	}
 	var servers []fleet.Spec
-	if len(req.Join) > 0 {
+	if joins {
 		if servers, err = c.mender.ForgottenServers(ctx); err != nil {
 			return nil, err
 		}
@@ -81,7 +126,7 @@ func (c *Creator) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomainsReq
 			response.Failures[domain.Name] = outcome.MessageOf(failures[i])
 		}
 	}
-	c.power.Disks.OutrankOldCopies(ctx, adopted)
+	c.power.Disks.Survey.OutrankOldCopies(ctx, adopted)
 	return response, nil
 }
 
@@ -90,7 +135,7 @@ func (c *Creator) findDomains(ctx context.Context, place string, names []string)
 	if place == "" {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the host or rack whose libvirt runs the domains")
 	}
-	hosts, err := c.Fleet.HostsOf(place)
+	hosts, err := c.Fleet.Lookup.HostsOf(place)
 	if err != nil {
 		return nil, err
 	}
@@ -142,6 +187,16 @@ func (c *Creator) takeAdoptionTurn(name string) (done func(), other <-chan struc
 	}, nil
 }
 
+// WhileNotAdopting calls do, and lets no adoption of the domain begin meanwhile. It fails if one is under way.
+func (c *Creator) WhileNotAdopting(name string, do func() error) error {
+	done, other := c.takeAdoptionTurn(name)
+	if other != nil {
+		return fmt.Errorf("%s is being adopted", name)
+	}
+	defer done()
+	return do()
+}
+
 func (c *Creator) adopt(ctx context.Context, domain foundDomain, wishes adoption.Wishes, forgottenServers []fleet.Spec) error {
 	done, other := c.takeAdoptionTurn(domain.Name)
 	for ; other != nil; done, other = c.takeAdoptionTurn(domain.Name) {
@@ -164,7 +219,7 @@ func (c *Creator) adopt(ctx context.Context, domain foundDomain, wishes adoption
 		}
 		return c.adoptAgain(ctx, vm, domain)
 	}
-	if old, found := c.Fleet.FormerName(domain.host, domain.Name, domain.Uuid); found {
+	if old, found := c.Fleet.Domains.FormerName(domain.host, domain.Name, domain.Uuid); found {
 		return refusalFor(repair.Renamed(old, domain.Name))
 	}
 	machines, err := vitalMachines(ctx, c.Ledger)
@@ -238,7 +293,7 @@ func (c *Creator) adoptAgain(ctx context.Context, vm inventory.VM, domain foundD
 	}
 	spec, err := adoption.Refresh(vm.Spec, domain.Domain)
 	if errors.Is(err, adoption.ErrEdited) {
-		c.Fleet.NoteEdited(vm.VM)
+		c.Fleet.Domains.NoteEdited(vm.VM)
 	}
 	if err != nil {
 		return err
@@ -247,16 +302,42 @@ func (c *Creator) adoptAgain(ctx context.Context, vm inventory.VM, domain foundD
 		return err
 	}
 	// If the domain has brought local disks, they are newer than those that it has left behind.
-	return outcome.FromAgent("label the disks of "+vm.Name, domain.host, c.power.Disks.Outrank(ctx, vm.VM, domain.host))
+	return outcome.FromAgent("label the disks of "+vm.Name, domain.host, c.power.Disks.Survey.Outrank(ctx, vm.VM, domain.host))
 }
 
-// FollowDomain makes the record of a domain that has no copy follow what its host reports.
+// FollowDomain makes the record of a domain that has no copy, or has another size, follow what its host reports.
 func (c *Creator) FollowDomain(ctx context.Context, record fleet.VM) {
-	if host, _ := c.Fleet.Host(record.Host); host.Report.RunsUnmanaged(record.Name) {
+	host, _ := c.Fleet.Host(record.Host)
+	if memory := host.Report.PluggedMemory(record); memory != record.Memory {
+		if err := c.resize(ctx, record, memory); err != nil {
+			slog.Warn("cannot yet record a domain's new size", "vm", record.Name, "memory", memory, "error", err)
+		}
+	} else if host.Report.RunsUnmanaged(record.Name) {
 		c.followRestart(ctx, record)
 	} else if err := c.power.CloseLostMove(ctx, record); err != nil {
 		slog.Debug("cannot yet end the move in which a domain was lost", "vm", record.Name, "error", err)
 	}
+}
+
+// resize gives a running domain's record another size, and the permit that vouches for it. That
+// outranks the permit of any move that has yet to open.
+func (c *Creator) resize(ctx context.Context, vm fleet.VM, memory fleet.Bytes) error {
+	ctx, cancel := context.WithTimeout(ctx, leader.FollowRestartTimeout)
+	defer cancel()
+	if vm.Incarnation != c.Fleet.Incarnation() {
+		return errors.New("its host has yet to confirm the record")
+	}
+	next := vm
+	next.Memory = memory
+	next.Permit = c.PermitToRun(next)
+	if err := c.Checkpoints.NotePermit(ctx, vm.Name, next.Permit); err != nil {
+		return err
+	}
+	if _, err := c.Replace(ctx, vm, next); err != nil {
+		return err
+	}
+	slog.Info("recorded a domain's new size", "vm", vm.Name, "memory", memory)
+	return c.HaveRecordRead(ctx, next)
 }
 
 // followRestart takes back a domain that libvirt has started again on its own host, as after a reboot.
@@ -274,7 +355,7 @@ func (c *Creator) followRestart(ctx context.Context, record fleet.VM) {
 			return err
 		}
 		vm, err := c.CurrentVM(ctx, record.Name)
-		if err != nil || vm.Host != record.Host || vm.Domain.UUID != found[0].Uuid || vm.Stale && !c.Fleet.HasRestarted(vm.VM) {
+		if err != nil || vm.Host != record.Host || vm.Domain.UUID != found[0].Uuid || vm.Stale && !c.Fleet.Domains.HasRestarted(vm.VM) {
 			return errors.Join(outcome.ErrRecordChanged, err)
 		}
 		return c.adoptAgain(ctx, vm, found[0])

@@ -56,7 +56,7 @@ func New(t *leader.Term, prover *proof.Prover, routes Tables) (*Mender, error) {
 	document, err := t.Ledger.Document(t.Ctx, recovery.QuarantineKey)
 	var inherited recovery.Quarantine
 	_ = json.Unmarshal(document, &inherited) // there may be none
-	t.Fleet.NoteQuarantine(inherited)
+	t.Fleet.History.NoteQuarantine(inherited)
 	return m, err
 }
 
@@ -132,7 +132,7 @@ func recordsOf(hosts []inventory.Host) (records []fleet.Host) {
 // their tenant's network, and what moves have left of them.
 func (m *Mender) auditDomains() (wrong []*ferryv1.WrongRecord) {
 	for _, h := range m.Fleet.Hosts("") {
-		for _, vm := range m.Fleet.Strayed(h.Name) {
+		for _, vm := range m.Fleet.Domains.Strayed(h.Name) {
 			wrong = append(wrong, &ferryv1.WrongRecord{
 				Vm: vm.Name, Problem: fmt.Sprintf("libvirt has the domain %s on %s, but the ledger has it on %s", vm.Name, h.Name, vm.Host),
 				Remedy: fmt.Sprintf("if it is meant to run there: ferry vm adopt %s --at %s; if not, end that copy with virsh", vm.Name, h.Name),
@@ -144,10 +144,10 @@ func (m *Mender) auditDomains() (wrong []*ferryv1.WrongRecord) {
 			}
 		}
 		for _, domain := range h.Report.Unmanaged {
-			if old, found := m.Fleet.FormerName(h.Name, domain.Name, domain.Uuid); found && !h.Report.Silent() {
+			if old, found := m.Fleet.Domains.FormerName(h.Name, domain.Name, domain.Uuid); found && !h.Report.Silent() {
 				wrong = append(wrong, Renamed(old, domain.Name))
 			}
-			if vm, _ := m.Fleet.VM(domain.Name); vm.Host == h.Name && m.Fleet.RunsEdited(vm) {
+			if vm, _ := m.Fleet.VM(domain.Name); vm.Host == h.Name && m.Fleet.Domains.RunsEdited(vm) {
 				wrong = append(wrong, edited(vm.Name))
 			}
 		}
@@ -184,7 +184,7 @@ func Renamed(old, name string) *ferryv1.WrongRecord {
 // auditQuarantine names the records that are quarantined.
 func (m *Mender) auditQuarantine(ctx context.Context) (wrong []*ferryv1.WrongRecord) {
 	_ = m.reconcile(ctx) // or else the last verdict stands
-	quarantine := m.Fleet.Quarantine()
+	quarantine := m.Fleet.History.Quarantine()
 	for name, held := range fleet.InOrder(quarantine.VMs) {
 		if vm, _ := m.Fleet.VM(name); quarantine.Check(vm) != nil {
 			wrong = append(wrong, &ferryv1.WrongRecord{Vm: name, Problem: name + " is quarantined, because " + held.Reason, Remedy: "run ferry vm delete " + name})
@@ -195,7 +195,7 @@ func (m *Mender) auditQuarantine(ctx context.Context) (wrong []*ferryv1.WrongRec
 
 // auditRacks finds the hosts whose records may have been put back in a former rack.
 func (m *Mender) auditRacks() (wrong []*ferryv1.WrongRecord) {
-	if !m.Fleet.StoreHasEverForgotten() {
+	if !m.Fleet.History.StoreHasEverForgotten() {
 		return nil
 	}
 	for _, h := range m.Fleet.Hosts("") {

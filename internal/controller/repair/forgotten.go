@@ -64,7 +64,7 @@ func (m *Mender) addressesInUse(ctx context.Context) (*audit.Addresses, error) {
 	if err != nil {
 		return nil, err
 	}
-	if unvouched := m.Fleet.Unvouched(); len(unvouched) > 0 && !m.Fleet.IsIntact() {
+	if unvouched := m.Fleet.History.Unvouched(); len(unvouched) > 0 && !m.Fleet.Vouching.IsIntact() {
 		return nil, fmt.Errorf("its VM may run on %s, which has not reported since the store began again; start that host's agent, or confirm that it is powered off, and run ferry host down %[1]s --fenced", unvouched[0].Name)
 	}
 	if state.Recovering() {
@@ -129,7 +129,7 @@ func (m *Mender) CheckRecordsAreAboveTombstones(ctx context.Context) error {
 		return err
 	}
 	for _, h := range m.Fleet.Hosts("") {
-		if _, mayKeepRecords := m.Fleet.Fenced(h.Name); mayKeepRecords && h.HasAgent() {
+		if _, mayKeepRecords := m.Fleet.Vouching.Fenced(h.Name); mayKeepRecords && h.HasAgent() {
 			return fmt.Errorf("%s was fenced during a recovery, and may keep stopped VMs that the store has forgotten; bring it back, or remove it with `ferry host remove`", h.Name)
 		}
 	}

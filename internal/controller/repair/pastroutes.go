@@ -18,7 +18,7 @@ func (m *Mender) OutbidForgottenRoutes(ctx context.Context, chosen []*fleet.VM) 
 	if len(chosen) == 0 {
 		return nil
 	}
-	m.Fleet.AskUnasked(ctx)
+	m.Fleet.Poller.AskUnasked(ctx)
 	if !m.needsMending(true) {
 		return nil
 	}

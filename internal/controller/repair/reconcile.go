@@ -34,7 +34,7 @@ type reconciler struct {
 
 // reconcile returns once a pass that began after the call has ended. Calls that come together share a pass.
 func (m *Mender) reconcile(ctx context.Context, vms ...fleet.VM) error {
-	if !m.Fleet.StoreHasEverForgotten() {
+	if !m.Fleet.History.StoreHasEverForgotten() {
 		return nil
 	}
 	return m.reconciler.passes.Add(vms).Wait(ctx)
@@ -45,18 +45,18 @@ func (m *Mender) reconcileOnce(vms []fleet.VM) error {
 	if err = cmp.Or(err, m.Fleet.Sync(m.Ctx)); err != nil {
 		return err
 	}
-	evidence := recovery.Evidence{State: m.Fleet.Recovery()}
+	evidence := recovery.Evidence{State: m.Fleet.History.Recovery()}
 	if len(routes) > 0 {
-		evidence = m.Fleet.Evidence()
+		evidence = m.Fleet.History.Evidence()
 		evidence.Routes = routes
 	}
 	verdict := recovery.Reconcile(evidence)
-	if !reflect.DeepEqual(verdict.Quarantine, m.Fleet.Quarantine()) {
+	if !reflect.DeepEqual(verdict.Quarantine, m.Fleet.History.Quarantine()) {
 		document, _ := json.Marshal(verdict.Quarantine) // of plain fields, so it cannot fail
 		if err := m.Ledger.PutDocument(m.Ctx, recovery.QuarantineKey, document); err != nil {
 			return err
 		}
-		m.Fleet.NoteQuarantine(verdict.Quarantine)
+		m.Fleet.History.NoteQuarantine(verdict.Quarantine)
 	}
 	m.reconciler.servers.Store(&verdict.Servers)
 
@@ -79,9 +79,9 @@ func (m *Mender) forgottenRoutes() (routes []location.Route, err error) {
 	if len(speakers) == 0 {
 		return nil, nil
 	}
-	m.Fleet.AskUnasked(m.Ctx)
+	m.Fleet.Poller.AskUnasked(m.Ctx)
 	// No audit judges the route of a record that no host has claimed, so those are read directly.
-	routes, err = m.Fleet.UnclaimedRoutesTo(m.Ctx, speakers)
+	routes, err = m.Fleet.Routes.UnclaimedRoutesTo(m.Ctx, speakers)
 	if err == nil && m.needsMending(true) {
 		var found reflector.Findings
 		found, err = m.routes.Audit(m.Ctx, recordsOf(m.Fleet.Hosts("")))
@@ -106,8 +106,8 @@ func (m *Mender) pastSequences(ctx context.Context, vms []fleet.VM) ([]uint32, e
 	for i, vm := range vms {
 		nics[i] = vm.NIC
 	}
-	m.Fleet.AskUnasked(ctx)
-	tables, err := m.Fleet.PastSequences(ctx, nics)
+	m.Fleet.Poller.AskUnasked(ctx)
+	tables, err := m.Fleet.Routes.PastSequences(ctx, nics)
 	if err != nil {
 		return nil, outcome.Refusef("the store may have forgotten a route with the MAC of %s, and %v\n  try: repeat this command in a few seconds", vms[0].Name, err)
 	}
@@ -135,7 +135,7 @@ func (m *Mender) CheckNotQuarantined(ctx context.Context, vm fleet.VM) error {
 	if err := m.reconcile(ctx, vm); err != nil {
 		return err
 	}
-	if err := m.Fleet.Quarantine().Check(vm); err != nil {
+	if err := m.Fleet.History.Quarantine().Check(vm); err != nil {
 		return connect.NewError(connect.CodeFailedPrecondition, Contradicted{err})
 	}
 	return nil
@@ -155,7 +155,7 @@ func (m *Mender) ClearForRenewal(ctx context.Context, vm, next fleet.VM) (forgot
 	if rival, shared := m.FindRival(vm, false); rival != "" && !onlyStops {
 		return 0, connect.NewError(connect.CodeFailedPrecondition, Contradicted{fmt.Errorf("%s is left as it is, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s", vm.Name, rival, shared)})
 	}
-	if _, read := m.reconciler.sequences.Load(vm.NIC); !read || m.Fleet.Quarantine().Check(vm) != nil {
+	if _, read := m.reconciler.sequences.Load(vm.NIC); !read || m.Fleet.History.Quarantine().Check(vm) != nil {
 		err = m.CheckNotQuarantined(ctx, vm)
 	}
 	highest, _ := m.reconciler.sequences.LoadAndDelete(vm.NIC)

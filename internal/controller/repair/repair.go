@@ -58,7 +58,7 @@ func (m *Mender) renewal(ctx context.Context, name string) uint32 {
 func (m *Mender) auditCopies(ctx context.Context) (found []*ferryv1.WrongRecord, err error) {
 	hosts := slices.DeleteFunc(m.Fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down })
 	for names := range slices.Chunk(inventory.Names(hosts), leader.HostsAskedAtOnce) {
-		m.Fleet.Ask(ctx, names...)
+		m.Fleet.Poller.Ask(ctx, names...)
 	}
 	if err := m.Fleet.Sync(ctx); err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (m *Mender) auditCopy(ctx context.Context, vm, hostName string) (*ferryv1.W
 	if err != nil {
 		return nil, err
 	}
-	m.Fleet.Ask(ctx, hostName)
+	m.Fleet.Poller.Ask(ctx, hostName)
 	host, _ := m.Fleet.Host(hostName)
 	if after, err := m.Ledger.VM(ctx, vm); err != nil || after != before || !host.Report.Runs(vm) || !audit.Misplaced(before.VM, hostName) {
 		return nil, err
@@ -129,7 +129,7 @@ func (m *Mender) takeFromRevokedHost(ctx context.Context, name string, entry led
 	if err != nil {
 		return "", err
 	}
-	m.Fleet.Ask(ctx, vm.Host)
+	m.Fleet.Poller.Ask(ctx, vm.Host)
 	owner, registered := m.Fleet.Host(vm.Host)
 	wasRevoked := revoked.Generation(pki.Peer{Role: pki.Host, Name: vm.Host}) > 0
 	if !wasRevoked || registered && !(owner.Down && owner.Report.Silent()) {

@@ -124,7 +124,7 @@ func (m *Mender) keepMendingRoutes() {
 		}
 		rest := mendingCheckInterval
 		due := m.needsMending(false)
-		if state := m.Fleet.Recovery(); state.EverForgot() && (due || m.Fleet.Quarantine().CheckedUnder != state.Incarnation) {
+		if state := m.Fleet.History.Recovery(); state.EverForgot() && (due || m.Fleet.History.Quarantine().CheckedUnder != state.Incarnation) {
 			m.reconciler.passes.Add(nil)
 		}
 		if due {

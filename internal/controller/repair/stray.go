@@ -24,7 +24,7 @@ func (m *Mender) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyReques
 	if err != nil {
 		return nil, err
 	}
-	m.Fleet.Insist(ctx, req.Host, before.VM.Host)
+	m.Fleet.Poller.Insist(ctx, req.Host, before.VM.Host)
 	host, _ := m.Fleet.Host(req.Host)
 	owner, _ := m.Fleet.Host(before.VM.Host)
 	after, err := m.Ledger.VM(ctx, req.Vm)
@@ -49,7 +49,7 @@ func (m *Mender) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyReques
 	if err != nil {
 		return nil, outcome.FromAgent("discard the copy of "+req.Vm, req.Host, err)
 	}
-	m.Fleet.Ask(ctx, req.Host)
+	m.Fleet.Poller.Ask(ctx, req.Host)
 	return &ferryv1.DiscardCopyResponse{}, nil
 }
 
@@ -71,7 +71,7 @@ func (m *Mender) CheckNoStrayWaits(ctx context.Context, vms ...fleet.VM) error {
 			unsure = append(unsure, vm.Host)
 		}
 	}
-	m.Fleet.Ask(ctx, unsure...)
+	m.Fleet.Poller.Ask(ctx, unsure...)
 	for _, vm := range vms {
 		if host, _ := m.Fleet.Host(vm.Host); host.Report.Runs(vm.Name) {
 			return outcome.Refusef("%s cannot boot on %s, which runs a stray copy of that name\n  try: choose another host with --at; or %s", vm.Name, vm.Host, StrayCure(vm.Name, vm.Host))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
@@ -16,40 +17,44 @@ import (
 )
 
 // carryOut does what an action asks. It returns what the rollout is to be told in its turn, or nil.
-func (r *Roller) carryOut(a rollout.Action, order *ferryv1.RolloutOrder, user string) (note func(*rollout.State), err error) {
+func (r *Roller) carryOut(a rollout.Action, order *ferryv1.RolloutOrder, user string) (_ note, err error) {
 	ctx := r.Ctx
 	switch a.Kind {
 	case rollout.Submit:
 		job := r.submit(ctx, a.Order, user)
-		return func(s *rollout.State) { s.NoteAnswer(a, job, r.view(), r.now()) }, nil
+		return func(s *rollout.State, v *rollout.View, at time.Time) { s.NoteAnswer(a, job, v, at) }, nil
 	case rollout.Check:
 		blockers := r.check(ctx, a.Rack)
 		if len(blockers) > 0 {
 			wait.For(ctx, repeatAfter)
 		}
 		drain, _ := r.Jobs.Get(a.Job) // the history may have dropped it
-		return func(s *rollout.State) { s.NoteCheck(a, blockers, drain, r.view(), r.now()) }, nil
+		return func(s *rollout.State, v *rollout.View, at time.Time) { s.NoteCheck(a, blockers, drain, v, at) }, nil
 	case rollout.PauseJob, rollout.ResumeJob:
 		_, err = r.Jobs.Steer(ctx, &ferryv1.SteerJobRequest{Id: a.Job, Paused: new(a.Kind == rollout.PauseJob)}, events.Ferry)
+		wait.For(ctx, tick)
 	case rollout.CancelJob:
 		_, err = r.Jobs.Steer(ctx, &ferryv1.SteerJobRequest{Id: a.Job, Cancel: true}, events.Ferry)
 		wait.For(ctx, repeatAfter)
+	case rollout.ExtendJob:
+		if err = r.Jobs.ExtendForRollout(ctx, a.Job, time.Now().Add(a.Due.Sub(r.now()))); err == nil {
+			return func(s *rollout.State, _ *rollout.View, _ time.Time) { s.NoteExtended(a) }, nil
+		}
 	case rollout.Ask:
-		r.Fleet.Ask(ctx, a.Hosts...)
+		r.Fleet.Poller.Ask(ctx, a.Hosts...)
 		wait.For(ctx, askAgainAfter)
 	case rollout.TryPaths:
 		troubles := r.tryPaths(ctx, a.Rack, a.Hosts)
 		if slices.Max(slices.Collect(maps.Values(troubles))) != "" {
 			wait.For(ctx, askAgainAfter)
 		}
-		return func(s *rollout.State) { s.NotePaths(a, troubles) }, nil
+		return func(s *rollout.State, _ *rollout.View, _ time.Time) { s.NotePaths(a, troubles) }, nil
 	case rollout.Cordon:
 		err = r.cordon(ctx, a.Hosts, user, "left out by rollout "+order.Id)
 	case rollout.Reopen:
 		_, err = r.registry.Undrain(ctx, &ferryv1.UndrainRequest{Place: a.Rack})
-		note = func(*rollout.State) {} // so that the next rack need not wait for a tick
 	}
-	return note, err
+	return nil, err
 }
 
 // submit gives an order. An error counts as a refusal, since no job has come of it.
@@ -68,11 +73,20 @@ func blockersOf(err error) []*ferryv1.Blocker {
 // check lists what keeps a rack from being powered off now. A rack that holds part of the control
 // plane also needs every member of the store to answer, so that the store keeps its majority.
 func (r *Roller) check(ctx context.Context, rack string) []*ferryv1.Blocker {
+	select {
+	case r.checks <- struct{}{}:
+		defer func() { <-r.checks }()
+	case <-ctx.Done():
+		return blockersOf(ctx.Err())
+	}
 	var holdsControlPlane bool
 	var order *ferryv1.RolloutOrder
-	err := r.with(ctx, func() error {
+	err := r.read(ctx, func() error {
 		order = r.current.Order
-		holdsControlPlane = r.current.Rack(rack) != nil && r.current.HoldsControlPlane(rack, r.view())
+		if r.stepView == nil {
+			r.stepView = r.view()
+		}
+		holdsControlPlane = r.current.Rack(rack) != nil && r.current.HoldsControlPlane(rack, r.stepView)
 		return nil
 	})
 	if err != nil {

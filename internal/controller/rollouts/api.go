@@ -70,7 +70,7 @@ func (r *Roller) plan(ctx context.Context, order *ferryv1.RolloutOrder) (draft *
 		}
 	}
 	user, now := daemon.Caller(ctx).Name, r.now()
-	r.Fleet.AskUnasked(ctx)
+	r.Fleet.Poller.AskUnasked(ctx)
 	var view *rollout.View
 	err = r.with(ctx, func() (err error) {
 		view = r.view()
@@ -84,7 +84,7 @@ func (r *Roller) plan(ctx context.Context, order *ferryv1.RolloutOrder) (draft *
 	if err != nil || draft.Over() {
 		return draft, err
 	}
-	draft.Plan(view, now, func(orders []*ferryv1.Order) []*ferryv1.Job {
+	try := func(orders []*ferryv1.Order) []*ferryv1.Job {
 		jobs := make([]*ferryv1.Job, len(orders))
 		_ = leader.ForEach(orders, func(i int, order *ferryv1.Order) error {
 			if jobs[i] = new(ferryv1.Job); ctx.Err() == nil {
@@ -93,18 +93,24 @@ func (r *Roller) plan(ctx context.Context, order *ferryv1.RolloutOrder) (draft *
 			return nil
 		})
 		return jobs
-	})
+	}
+	if draft.Plan(view, now, try); order.DryRun {
+		draft.CompareOrders(order, view, now, try)
+	}
 	return draft, cmp.Or(ctx.Err(), r.Ctx.Err())
 }
 
 // checkFits refuses a rollout whose record could outgrow the store, once every rack and host has a reason.
 func checkFits(draft *ferryv1.Rollout) error {
-	size := leftoversBytes
+	size, advice := leftoversBytes, "split it into several orders"
+	if draft.Order.Stripe > 0 {
+		size, advice = size+int(rollout.MostAddedParts-draft.AddedParts)*rackBytes, "raise --stripe, or "+advice
+	}
 	for _, rack := range draft.Racks {
 		size += rackBytes + hostBytes*len(rack.Hosts)
 	}
 	if size > ledger.MaxDocumentBytes {
-		return outcome.Errorf(connect.CodeInvalidArgument, "the order concerns more racks and hosts than one rollout's record can hold; split it into several orders")
+		return outcome.Errorf(connect.CodeInvalidArgument, "the order concerns more racks and hosts than one rollout's record can hold; %s", advice)
 	}
 	return nil
 }
@@ -169,15 +175,21 @@ func (r *Roller) Rollouts() (list []*ferryv1.Rollout) {
 	return list
 }
 
-// SteerRollout pauses, resumes or cancels a rollout.
+// SteerRollout pauses, resumes, extends or cancels a rollout.
 func (r *Roller) SteerRollout(ctx context.Context, req *ferryv1.SteerRolloutRequest) (*ferryv1.SteerRolloutResponse, error) {
-	if !slices.Contains([]string{ferryv1.SteerPause, ferryv1.SteerResume, ferryv1.SteerRetry, ferryv1.SteerCancel, ferryv1.SteerAcknowledge}, req.Action) {
-		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the action must be pause, resume, retry, cancel or acknowledge, and not %q", req.Action)
+	if !slices.Contains([]string{ferryv1.SteerPause, ferryv1.SteerResume, ferryv1.SteerRetry, ferryv1.SteerExtend, ferryv1.SteerCancel, ferryv1.SteerAcknowledge}, req.Action) {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the action must be pause, resume, retry, extend, cancel or acknowledge, and not %q", req.Action)
 	}
-	r.Fleet.AskUnasked(ctx) // a resume after a restore goes by the hosts' reports
+	r.Fleet.Poller.AskUnasked(ctx) // a resume after a restore goes by the hosts' reports
 	err := r.change(ctx, func() error {
-		if r.isCurrent(req.Id) {
+		switch {
+		case !r.isCurrent(req.Id):
+		case req.Action != ferryv1.SteerExtend:
 			r.current.Steer(req.Action, daemon.Caller(ctx).Name, r.view(), r.now())
+		default:
+			if err := r.current.Extend(req.Deadline.AsDuration(), r.now()); err != nil {
+				return connect.NewError(connect.CodeFailedPrecondition, err)
+			}
 		}
 		return nil
 	})

@@ -21,7 +21,7 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 	if req.Claim == "" || len(req.Claim) > maxClaimBytes {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "a claim is a random text of up to %d bytes", maxClaimBytes)
 	}
-	if !r.Fleet.Recovery().Heard { // the hosts may know of commands that the store has forgotten
+	if !r.Fleet.History.Recovery().Heard { // the hosts may know of commands that the store has forgotten
 		if err := r.Checkpoints.HearHeralds(ctx); err != nil {
 			return nil, err
 		}
@@ -33,7 +33,7 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 			return outcome.Refusef("rollout %s is not under way", req.Id)
 		}
 		isOrdered := slices.Contains(r.orderedPlaces(), req.Rack)
-		if err := r.current.MayClaim(req.Rack, req.Claim, r.view(), r.now()); err != nil {
+		if err := r.current.MayClaim(req.Rack, req.Claim, r.viewOf(req.Rack), r.now()); err != nil {
 			return outcome.Refusef("%v", err)
 		}
 		job := r.current.Rack(req.Rack).Job
@@ -43,7 +43,7 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 		drain, needsCheck = job, r.current.NeedsCheck(req.Rack, r.now())
 		return nil
 	}
-	if err := r.with(ctx, mayClaim); err != nil {
+	if err := r.read(ctx, mayClaim); err != nil {
 		return nil, err
 	}
 	var blockers []*ferryv1.Blocker
@@ -121,7 +121,7 @@ func (r *Roller) KeepOff(ctx context.Context, places []string, reopens bool) (do
 	}
 	count(1)
 	for busy := len(places) > 0; busy && err == nil; {
-		err = r.with(ctx, func() error {
+		err = r.read(ctx, func() error {
 			busy = slices.ContainsFunc(slices.Collect(maps.Keys(r.underWay)), func(t task) bool { return t.changesHoldsOf(places) })
 			return r.checkNoCommandRuns(places, reopens)
 		})

@@ -21,9 +21,9 @@ func (r *Roller) findReopener(ctx context.Context, place, claim string) (blocker
 			Reason: fmt.Sprintf("%s is empty, but rollout %s will reopen it by itself", host, id),
 		}
 	}
-	err = r.with(ctx, func() error {
+	err = r.read(ctx, func() error {
 		if r.current != nil && !r.current.Over() {
-			if host := r.current.WillReopen(place, claim, r.view()); host != "" {
+			if host := r.current.WillReopen(place, claim, r.viewOf(place)); host != "" {
 				block(host, r.current.Order.Id)
 			}
 		}
@@ -47,7 +47,7 @@ func (r *Roller) checkNoCommandRuns(places []string, reopens bool) error {
 	for _, place := range places {
 		if s := r.current; s != nil && s.Rack(place).GetStage() == ferryv1.RackRunning {
 			return outcome.Refusef("%s stays closed while rollout %s runs its command there\n  try: wait for the command, or end it in the terminal that runs it", place, s.Order.Id)
-		} else if s != nil && s.AwaitsReboot(place, r.view()) {
+		} else if s != nil && s.AwaitsReboot(place, r.viewOf(place)) {
 			return outcome.Refusef("%s has had the command of rollout %s, and stays closed until its hosts have rebooted\n  try: wait for that; or if no reboot will come, ferry cancel %[2]s", place, s.Order.Id)
 		}
 		if id := r.findForgottenCommand(place); id != "" {
@@ -67,7 +67,7 @@ func (r *Roller) findForgottenCommand(place string) (id string) {
 		return ""
 	}
 	id = r.Jobs.RolloutOf(place, inventory.Names(r.Fleet.Hosts(place)))
-	if record := r.find(id); record != nil && (!r.Fleet.StoreHasEverForgotten() || rollout.ShowsEveryClaim(record, place, r.Fleet.Incarnation())) {
+	if record := r.find(id); record != nil && (!r.Fleet.History.StoreHasEverForgotten() || rollout.ShowsEveryClaim(record, place, r.Fleet.Incarnation())) {
 		return ""
 	}
 	return id

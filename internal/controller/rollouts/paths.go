@@ -18,15 +18,19 @@ import (
 // tryPaths finds out whether moves and tenants' packets pass between each host and another, both ways. It
 // says what fails, by host. The other host is drawn anew each time, so that its own faults count against nobody for long.
 func (r *Roller) tryPaths(ctx context.Context, rack string, hosts []string) map[string]string {
-	peers := r.Fleet.HostsWhere(func(h *inventory.Host) bool {
-		return h.Report.Answered() && h.Memory > 0 && !h.Cordoned && !h.Named(rack)
-	})
+	var peers []string
+	for h := range r.Fleet.AllHosts() {
+		if h.Report.Answered() && h.Memory > 0 && !h.Cordoned && !h.Named(rack) {
+			peers = append(peers, h.Name)
+		}
+	}
 	var mu sync.Mutex
 	troubles := map[string]string{}
 	wait.Do(hosts, func(name string) {
 		var trouble string
 		if host, _ := r.Fleet.Host(name); len(peers) > 0 {
-			if err := r.tryPathsBetween(ctx, host, peers[rand.IntN(len(peers))]); err != nil {
+			peer, _ := r.Fleet.Host(peers[rand.IntN(len(peers))])
+			if err := r.tryPathsBetween(ctx, host, peer); err != nil {
 				trouble = err.Error()
 			}
 		}

@@ -28,6 +28,7 @@ func (r *Roller) ResumeRollouts() error {
 			slog.Error("ignoring a damaged record of a rollout", "key", d.Key)
 			continue
 		}
+		rollout.Upgrade(record)
 		r.stored = append(r.stored, record)
 		r.Events.NoteStage(record)
 		if !record.Over() {
@@ -127,9 +128,9 @@ func (r *Roller) describe(record *ferryv1.Rollout) *ferryv1.Rollout {
 
 func shifted(record *ferryv1.Rollout, by time.Duration) *ferryv1.Rollout {
 	record = proto.CloneOf(record)
-	times := []**timestamppb.Timestamp{&record.Started, &record.Due, &record.Ended}
+	times := []**timestamppb.Timestamp{&record.Started, &record.Due, &record.Ended, &record.Opens, &record.NextWindow}
 	for _, rack := range record.Racks {
-		times = append(times, &rack.Since, &rack.Began)
+		times = append(times, &rack.Since, &rack.Began, &rack.WorkBegan)
 	}
 	for _, at := range times {
 		if *at != nil {

@@ -5,6 +5,7 @@
 package rollouts
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -26,21 +27,29 @@ import (
 // A Roller runs the rollouts of one term. It is safe for concurrent use.
 type Roller struct {
 	*leader.Term
+
+	// MayYetFence reports whether a silent host may be fenced with no operator. It must be set before KeepRolling.
+	MayYetFence func(host string, silentFor time.Duration) bool
+
 	registry     *hosts.Registry
 	checker      *poweroff.Checker
 	controlPlane []netip.Addr
 	changed      chan struct{}
 	work         sync.WaitGroup
+	checks       chan struct{} // has a token for each check under way
 
 	// turn holds a token while the next fields are in use, which may be during a write to the ledger.
 	turn     chan struct{}
 	current  *rollout.State // the latest rollout, or nil
 	underWay map[task]bool
+	stepView *rollout.View // of the last step, or nil
+	held     heldHosts
 
 	mu      sync.Mutex
 	stored  []*ferryv1.Rollout // newest first; each is replaced, never changed
 	renewed map[string]bool    // the claims that have been named since the last turn
 	ordered map[string]int     // by place: see KeepOff
+	results []result           // since the last step
 
 	// strangeClaim is when a terminal last named a claim that no record has, or else when the term began.
 	strangeClaim time.Time
@@ -52,6 +61,17 @@ type task struct {
 	rack, job string
 }
 
+// A result is a task that has ended.
+type result struct {
+	task
+	of   *rollout.State
+	note note // or nil
+	at   time.Time
+}
+
+// A note tells a rollout what a task has found.
+type note func(s *rollout.State, v *rollout.View, at time.Time)
+
 // changesHoldsOf reports whether the task closes or reopens one of the places.
 func (t task) changesHoldsOf(places []string) bool {
 	return (t.kind == rollout.Submit || t.kind == rollout.Reopen) && slices.Contains(places, t.rack)
@@ -61,7 +81,7 @@ func (t task) changesHoldsOf(places []string) bool {
 func New(t *leader.Term, registry *hosts.Registry, checker *poweroff.Checker, controlPlane []netip.Addr) *Roller {
 	r := &Roller{
 		Term: t, registry: registry, checker: checker, controlPlane: controlPlane, changed: make(chan struct{}, 1), turn: make(chan struct{}, 1),
-		underWay: map[task]bool{}, renewed: map[string]bool{}, ordered: map[string]int{}, strangeClaim: time.Now(),
+		checks: make(chan struct{}, checksAtOnce), underWay: map[task]bool{}, renewed: map[string]bool{}, ordered: map[string]int{}, strangeClaim: time.Now(),
 	}
 	checker.FindReopener = r.findReopener
 	return r
@@ -72,13 +92,15 @@ func (r *Roller) KeepRolling() {
 	defer r.work.Wait()
 	for r.Ctx.Err() == nil {
 		var next <-chan time.Time
+		began := time.Now()
 		_ = r.with(r.Ctx, func() error { // fails only with the term
-			if r.current == nil || r.current.Over() {
+			if r.takeInResults(); r.current == nil || r.current.Over() {
 				return nil
 			}
 			next = time.After(tick)
 			return r.step()
 		})
+		wait.For(r.Ctx, min(restPerStep*time.Since(began), tick))
 		select {
 		case <-next:
 		case <-r.changed:
@@ -89,6 +111,14 @@ func (r *Roller) KeepRolling() {
 
 // with calls use in its turn, and then stores what that has changed in the current rollout.
 func (r *Roller) with(ctx context.Context, use func() error) error {
+	return r.read(ctx, func() error {
+		err := use()
+		return cmp.Or(r.save(), err)
+	})
+}
+
+// read is with, for a caller that leaves the record as it is.
+func (r *Roller) read(ctx context.Context, use func() error) error {
 	select {
 	case r.turn <- struct{}{}:
 		defer func() { <-r.turn }()
@@ -98,11 +128,7 @@ func (r *Roller) with(ctx context.Context, use func() error) error {
 	if err := r.Ctx.Err(); err != nil {
 		return err // the record may have changes that were never stored
 	}
-	err := use()
-	if errSave := r.save(); errSave != nil {
-		return errSave
-	}
-	return err
+	return use()
 }
 
 // now is by the ledger's clock, so that a record's times mean the same to the next leader.
@@ -112,7 +138,8 @@ func (r *Roller) step() error {
 	s := r.current
 	s.Renew(r.takeRenewed(), r.now())
 	ordered := r.orderedPlaces() // before the view, which then shows every order that has ended
-	actions := s.Step(r.view(), r.now())
+	r.stepView = r.view()
+	actions := s.Step(r.stepView, r.now())
 	if err := r.save(); err != nil {
 		return err
 	}
@@ -129,14 +156,29 @@ func (r *Roller) step() error {
 				slog.Warn("a step of a rollout has failed, and will be repeated", "rollout", order.Id, "step", a.Kind, "rack", a.Rack, "error", err)
 				wait.For(r.Ctx, repeatAfter)
 			}
-			_ = r.with(r.Ctx, func() error { // fails only with the term
-				if delete(r.underWay, t); note != nil && r.current == s {
-					note(s)
-					wait.Wake(r.changed)
-				}
-				return nil
-			})
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.results = append(r.results, result{t, s, note, r.now()})
+			wait.Wake(r.changed)
 		})
 	}
 	return nil
+}
+
+// takeInResults tells the rollout of the tasks that have ended. They share one view, and one write of
+// the record with the step that follows. It needs the turn.
+func (r *Roller) takeInResults() {
+	r.mu.Lock()
+	results := r.results
+	r.results = nil
+	r.mu.Unlock()
+	for _, done := range results {
+		delete(r.underWay, done.task)
+	}
+	view := sync.OnceValue(r.view)
+	for _, done := range results {
+		if done.note != nil && done.of == r.current {
+			done.note(r.current, view(), done.at)
+		}
+	}
 }

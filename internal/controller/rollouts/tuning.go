@@ -7,6 +7,9 @@ const (
 	// tick is how often a rollout looks at the fleet, besides after each of its own steps.
 	tick = 250 * time.Millisecond
 
+	// After a step, the rollout rests for restPerStep times as long, up to a tick. What ends meanwhile shares the next.
+	restPerStep = 3
+
 	// repeatAfter is the rest after a check or another step that has failed.
 	repeatAfter = time.Second
 
@@ -16,6 +19,10 @@ const (
 	// A trial of a host's paths may take pathsTimeout, of which its packet gets frameTravelTime.
 	pathsTimeout    = 5 * time.Second
 	frameTravelTime = 50 * time.Millisecond
+
+	// checksAtOnce bounds the load of checks. Each has hosts read their routes and probe, and an overloaded host
+	// fails other checks, which are then repeated. See journal/stripes.md.
+	checksAtOnce = 10
 
 	// markTimeout is how long a check waits for a write to the hosts' records.
 	markTimeout = 5 * time.Second

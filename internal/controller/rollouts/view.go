@@ -9,14 +9,13 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 )
 
 // view shows the fleet to package rollout. It needs the turn.
 func (r *Roller) view() *rollout.View {
-	v := &rollout.View{
-		Jobs: map[string]*ferryv1.Job{}, Submitting: map[string]bool{}, Incarnation: r.Fleet.Incarnation(), Intact: r.Fleet.IsIntact(), Guests: r.guests,
-		Commands: r.Fleet.Recovery().Commands,
-	}
+	v := r.bareView()
+	v.Jobs, v.Submitting, v.Guests, v.VMHolds = map[string]*ferryv1.Job{}, map[string]bool{}, r.guests, r.vmHolds()
 	for t := range r.underWay {
 		if t.kind == rollout.Submit {
 			v.Submitting[t.job] = true
@@ -26,23 +25,48 @@ func (r *Roller) view() *rollout.View {
 		v.Jobs[job.Order.Id] = job
 	}
 	v.Maintenances = r.Jobs.Maintenances()
-	for _, vm := range r.Fleet.Damaged() {
+	for _, vm := range r.Fleet.Reports.Damaged() {
 		v.Damaged = append(v.Damaged, vm.Name)
 	}
 	slices.Sort(v.Damaged)
+	if r.stepView != nil {
+		v.Hosts = make([]rollout.Host, 0, len(r.stepView.Hosts))
+	}
 	now := r.now()
 	for h := range r.Fleet.AllHosts() {
-		if !h.HasAgent() {
-			continue
-		}
-		shown := showHost(h)
-		shown.Forwards = shown.Silent && r.checker.KernelAnswers(h.Name)
-		if !shown.Asked.IsZero() {
-			shown.Asked = now.Add(-time.Since(shown.Asked))
-		}
-		v.Hosts = append(v.Hosts, shown)
+		r.addHost(v, h, now)
 	}
 	return v
+}
+
+// viewOf shows the maintenances, and the hosts of one place. A question about that place needs no
+// more, and a hundred whole views in a row would hold up the turn for seconds.
+func (r *Roller) viewOf(place string) *rollout.View {
+	v := r.bareView()
+	v.Maintenances = r.Jobs.Maintenances()
+	for _, h := range r.Fleet.Hosts(place) {
+		r.addHost(v, &h, r.now())
+	}
+	return v
+}
+
+func (r *Roller) bareView() *rollout.View {
+	return &rollout.View{
+		Incarnation: r.Fleet.Incarnation(), Intact: r.Fleet.Vouching.IsIntact(), Commands: r.Fleet.History.Recovery().Commands, ClockAhead: ledger.Ahead(r.Ctx),
+	}
+}
+
+func (r *Roller) addHost(v *rollout.View, h *inventory.Host, now time.Time) {
+	if !h.HasAgent() {
+		return
+	}
+	shown := showHost(h)
+	shown.Forwards = shown.Silent && r.checker.KernelAnswers(h.Name)
+	shown.MayBeFenced = shown.Silent && !h.Down && !h.KnownEmpty && r.MayYetFence(h.Name, shown.SilentFor)
+	if !shown.Asked.IsZero() {
+		shown.Asked = now.Add(-time.Since(shown.Asked))
+	}
+	v.Hosts = append(v.Hosts, shown)
 }
 
 func showHost(h *inventory.Host) rollout.Host {

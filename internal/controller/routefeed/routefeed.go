@@ -46,7 +46,7 @@ func (a *Arrival) Feed(ctx context.Context, inv *inventory.Inventory, vm fleet.S
 	for _, nic := range vm.NICs() {
 		tenants = append(tenants, nic.VNI)
 	}
-	if departures := inv.Departures(); inv.IsBehind(a.To) && departures > a.departures {
+	if departures := inv.Routes.Departures(); inv.Routes.IsBehind(a.To) && departures > a.departures {
 		if !give(ctx, inv, a.To, tenants, time.Time{}) {
 			return fmt.Errorf("%s is behind on its routes, and has not taken those of tenant %s", a.To, vm.Tenant)
 		}
@@ -61,7 +61,7 @@ func (a *Arrival) Feed(ctx context.Context, inv *inventory.Inventory, vm fleet.S
 		a.Fed = now
 		return nil
 	}
-	inv.Ask(ctx, a.To)
+	inv.Poller.Ask(ctx, a.To)
 	if host, _ = inv.Host(a.To); host.Report.Silent() {
 		return fmt.Errorf("%s does not answer, and may not know the newest VMs of tenant %s", a.To, vm.Tenant)
 	}
@@ -70,9 +70,9 @@ func (a *Arrival) Feed(ctx context.Context, inv *inventory.Inventory, vm fleet.S
 
 // CatchUp gives a host the route of every VM of its tenants. It fails unless the host has installed them all.
 func CatchUp(ctx context.Context, inv *inventory.Inventory, host string) error {
-	tenants := inv.TenantsOn(host)
-	routes, rights := inv.RoutesOf(tenants, time.Time{})
-	if len(routes) < inv.CountNICs(tenants) {
+	tenants := inv.Routes.TenantsOn(host)
+	routes, rights := inv.Routes.RoutesOf(tenants, time.Time{})
+	if len(routes) < inv.Routes.CountNICs(tenants) {
 		return errors.New("the ledger cannot yet say where some VMs run")
 	}
 	return learn(ctx, inv, host, agentv1.LearnRequestOf(routes, rights))
@@ -83,7 +83,7 @@ func Run(ctx context.Context, inv *inventory.Inventory) {
 	tried := map[string]time.Time{}
 	fed := map[string]time.Time{} // the host has all that had changed by then
 	for wait.For(ctx, roundInterval) {
-		hosts := inv.HostsWithoutSessions()
+		hosts := inv.Routes.HostsWithoutSessions()
 		for _, times := range []map[string]time.Time{tried, fed} {
 			maps.DeleteFunc(times, func(host string, _ time.Time) bool { return hosts[host] == nil })
 		}
@@ -118,7 +118,7 @@ func Run(ctx context.Context, inv *inventory.Inventory) {
 //
 // It tries until ctx ends, but passes over an agent that is silent, which gets the rights when it is back.
 func GiveRights(ctx context.Context, inv *inventory.Inventory, vni uint32) error {
-	_, rights := inv.RoutesOf([]uint32{vni}, time.Time{})
+	_, rights := inv.Routes.RoutesOf([]uint32{vni}, time.Time{})
 	request := agentv1.LearnRequestOf(nil, rights)
 	isSilent := func(name string) bool {
 		host, _ := inv.Host(name)
@@ -126,10 +126,10 @@ func GiveRights(ctx context.Context, inv *inventory.Inventory, vni uint32) error
 	}
 	var calls errgroup.Group
 	calls.SetLimit(maxParallelRights)
-	for _, host := range slices.DeleteFunc(inv.HostsOfTenant(vni), isSilent) {
+	for _, host := range slices.DeleteFunc(inv.Routes.HostsOfTenant(vni), isSilent) {
 		calls.Go(func() error {
 			for !teach(ctx, inv, host, request) {
-				if inv.Ask(ctx, host); isSilent(host) {
+				if inv.Poller.Ask(ctx, host); isSilent(host) {
 					break
 				}
 				if !wait.For(ctx, roundInterval) {
@@ -144,7 +144,7 @@ func GiveRights(ctx context.Context, inv *inventory.Inventory, vni uint32) error
 
 // give reports whether there is no need to call again.
 func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []uint32, since time.Time) bool {
-	routes, rights := inv.RoutesOf(tenants, since)
+	routes, rights := inv.Routes.RoutesOf(tenants, since)
 	return len(routes) == 0 || teach(ctx, inv, host, agentv1.LearnRequestOf(routes, rights))
 }
 

@@ -1,5 +1,5 @@
-// Package settings changes VMs' policies and virtual IPs, and tenants' networks, and tells the
-// hosts of each change.
+// Package settings changes VMs' policies and virtual IPs, tenants' networks, what domains may use
+// and what the storage can spare. It tells the hosts of each change that they would not look for.
 //
 // It refuses to change a record if the VM's host may have newer settings than the record.
 package settings
@@ -29,6 +29,8 @@ type Editor struct {
 	mender *repair.Mender
 
 	changing sync.Mutex // held from the storing of notices until their VMs' records have changed
+
+	changingStorage sync.Mutex // so that the jobs go by the rate that was stored last
 }
 
 // New returns the Editor of a term.
@@ -44,7 +46,7 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 	if err := e.proof.CheckGroupsAreWhole(ctx, req.Names); err != nil {
 		return nil, err
 	}
-	vms, err := e.Fleet.VMsNamed(req.Names)
+	vms, err := e.Fleet.Lookup.VMsNamed(req.Names)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 		if err != nil {
 			return nil, err
 		}
-		if req.Policy.GetIfStuck() == ferryv1.IfStuckBlock && e.Fleet.IsRestarting(vm.Name) {
+		if req.Policy.GetIfStuck() == ferryv1.IfStuckBlock && e.Fleet.Work.IsRestarting(vm.Name) {
 			restarting = append(restarting, vm.Name)
 		}
 		response.Vms = append(response.Vms, e.DescribeVM(vm))

@@ -68,7 +68,7 @@ func (e *Editor) checkVirtualIPs(names []string, change address.Change) ([]fleet
 	if len(names) == 0 {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the VMs or groups whose virtual IPs are to change")
 	}
-	vms, err := e.Fleet.VMsNamed(names)
+	vms, err := e.Fleet.Lookup.VMsNamed(names)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (e *Editor) enforceVirtualIPs(ctx context.Context, vms []fleet.VM, notice [
 	defer cancel()
 	return leader.ForEach(vms, func(_ int, vm fleet.VM) error {
 		if host, _ := e.Fleet.Host(vm.Host); host.Down && host.Report.Silent() && !vm.Stopped {
-			if !revokes || e.Fleet.IsFenced(vm.Host) {
+			if !revokes || e.Fleet.Vouching.IsFenced(vm.Host) {
 				return nil
 			}
 			return outcome.Failf("the ledger has the change, but %s may still hold the address on %s, which is declared down\n  try: confirm that %[2]s is powered off, and run ferry host evacuate %[2]s --fenced", vm.Name, vm.Host)

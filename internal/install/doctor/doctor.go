@@ -101,6 +101,9 @@ func examineDaemon(ctx context.Context, role pki.Role, config daemon.Config) []F
 	}
 	running := health(ctx, role, config)
 	findings = append(findings, certificate(id, config.Certs), reachStore(ctx, id, config.Store), running)
+	if role == pki.Store {
+		findings = append(findings, examineSync(config.Data))
+	}
 	if role == pki.Host && running.OK {
 		findings = append(findings, pathMTU(config.Addr), finding("bridges", "none takes packets with a forged source", checkBridgesFilter(config.Addr)))
 	}

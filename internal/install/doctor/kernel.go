@@ -6,7 +6,9 @@ import (
 	"net/netip"
 	"os"
 
+	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/network/retransmit"
 	"github.com/tallowmere/ferry/internal/system/namespace"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -19,13 +21,41 @@ func Kernel() []Finding {
 	return []Finding{
 		finding("write tracking", "the kernel finds a VM's dirty pages", tryTracking()),
 		hugePages(),
+		finding("retransmission", fmt.Sprint("a packet that is lost in a pause is sent again after ", stream.HotRetransmitTimeout), tryRetransmission()),
 		finding("TAP devices", "/dev/net/tun opens", openTun()),
 		finding("forwarding", "VXLAN works, and the eBPF programs load", tryForwarder()),
+		tunnelPort(),
 	}
 }
 
+func tunnelPort() Finding {
+	err := forwarder.CheckPortIsFree()
+	if err != nil {
+		err = warnf("%v, so this host takes only domains on your own networks; for tenants' networks, give that device another port", err)
+	}
+	return finding("VXLAN port", "no other device has it", err)
+}
+
 // tryTracking goes beyond what the kernel says that it can do, since a security policy may refuse some of that.
-func tryTracking() error { return memory.TestTracking() }
+// An agent that finds no tracking at all takes only domains, which need none.
+func tryTracking() error {
+	if err := memory.Supported(); err != nil {
+		return warnf("this host takes only libvirt's domains: %w", err)
+	}
+	return memory.TestTracking()
+}
+
+func tryRetransmission() error {
+	backport, err := retransmit.Backport()
+	if err == nil {
+		defer backport.Close()
+		err = retransmit.Try(stream.HotRetransmitTimeout)
+	}
+	if err != nil {
+		return warnf("a packet that is lost in a pause adds 200ms to it: %w; give the routes between hosts `rto_min 20ms`", err)
+	}
+	return nil
+}
 
 // hugePages never fails: without them, guests are only slower.
 func hugePages() Finding {
@@ -35,8 +65,9 @@ func hugePages() Finding {
 	return finding("huge pages", "guests get them, because the kernel tracks writes to them exactly", nil)
 }
 
-// Fit is Kernel as one error, or nil.
-func Fit() (err error) {
+// Fit is Kernel as one error, or nil. It is for a lab, whose stand-ins need write tracking.
+func Fit() error {
+	err := memory.Supported()
 	for _, f := range Kernel() {
 		if !f.OK {
 			err = errors.Join(err, fmt.Errorf("%s: %s", f.Check, f.Detail))
@@ -59,6 +90,7 @@ func tryForwarder() error {
 		if err != nil {
 			return err
 		}
-		return f.Close()
+		defer f.Close()
+		return f.TryTunnel()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallowmere/ferry/internal/system/selinux"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/door"
 )
@@ -38,7 +39,31 @@ func examineLibvirt(ctx context.Context, daemon libvirt.Daemon, markers libvirt.
 	if errors.Is(err, libvirt.ErrNoAnswer) && len(running) == 0 {
 		err = warning{err}
 	}
-	return []Finding{finding("libvirt", "obeys Ferry's hook", err), examineDoor(daemon, markers)}
+	findings := []Finding{finding("libvirt", "obeys Ferry's hook", err), examineDoor(daemon, markers)}
+	if conn != nil {
+		findings = append(findings, examineImageLog(ctx, conn))
+	}
+	if selinux.Enforces() {
+		findings = append(findings, examineSELinux())
+	}
+	return findings
+}
+
+func examineImageLog(ctx context.Context, conn *libvirt.Conn) Finding {
+	err := conn.CheckQEMUCanLog(ctx)
+	if err != nil {
+		err = warnf("%v. This host still drains, but if it dies, its domains boot elsewhere only with `ferry vm start --new-disk`", err)
+	}
+	return finding("image log", "QEMU can log which images it writes", err)
+}
+
+// examineSELinux always warns: the module has been tried only on Debian, under CentOS Stream 10's policy.
+func examineSELinux() Finding {
+	err := warnf("SELinux enforces, and has Ferry's module; move a test domain first, and look for denials with `ausearch -m avc`")
+	if !selinux.HasFerrysModule() {
+		err = errors.New("SELinux enforces, and would keep libvirt from working with Ferry; run `semodule -i /usr/share/ferry/ferry.cil; restorecon -R /etc/libvirt/hooks`")
+	}
+	return finding("SELinux", "", err)
 }
 
 // examineDoor warns if a domain could be changed without Ferry's hearing of it.

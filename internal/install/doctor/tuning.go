@@ -14,6 +14,10 @@ const (
 	// storageTimeout is how long a directory for guests has to answer all its checks.
 	storageTimeout = 30 * time.Second
 
+	// slowSync is the time between the store's heartbeats. It is compared with the median of syncsTimed.
+	slowSync   = 30 * time.Millisecond
+	syncsTimed = 7
+
 	// pathsChecked is how many other hosts one doctor sends packets to.
 	pathsChecked = 8
 

@@ -36,6 +36,11 @@ type Rack struct {
 	Scalar   bool        `json:"scalar,omitzero"`   // the hosts lack AVX-512
 	Only     string      `json:"workload,omitzero"` // that every VM runs; empty for an equal mix of all
 
+	// Storage is what the shared storage can spare. OnDisk, unless zero, is the share of every VM's
+	// memory that is blocks of its disks, in place of its workload's own.
+	Storage fleet.Rate `json:"storage,omitzero"`
+	OnDisk  float64    `json:"on_disk,omitzero"`
+
 	// CopyAge is how long the VMs' copies have waited, and zero for a drain that is not prepared.
 	// A drain that is Scheduled has its copies swept before its window.
 	CopyAge   time.Duration `json:"copy_age,omitzero"`
@@ -86,7 +91,7 @@ func (r Rack) build(job *plan.Job) (f plan.Fleet, moves []*plan.Transfer) {
 		rack := fmt.Sprint("r", i/hostsPerRack)
 		h := fleet.Host{Name: fmt.Sprint(rack, "h", i%hostsPerRack), Rack: rack, Link: hostLink, Uplink: uplink, Cordoned: rack == "r0"}
 		h.Memory = vmsPerHost*mean + 2*sizes[len(sizes)-1]
-		f[h.Name] = &plan.Host{Host: h, Used: vmsPerHost * mean}
+		f[h.Name] = &plan.Host{Host: h, Used: vmsPerHost * mean, Storage: r.Storage}
 	}
 	return f, moves
 }

@@ -1,11 +1,16 @@
 package drive_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/drive/drivetest"
+	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -37,6 +42,32 @@ func TestTheAgentsNotesStayWrittenAndStayRemoved(t *testing.T) {
 		must.Do(t, note.remove())
 		if d.Reboot(0); note.exists() {
 			t.Errorf("a power cut has brought back %s", name)
+		}
+	}
+}
+
+// Bug 564.
+func TestShutdownsThatAreNotedOnAFullDiskOutlastAPowerCut(t *testing.T) {
+	d := drivetest.New(t, 16*fleet.MiB)
+	stops, vms := keeper.StopNotes(filepath.Join(d.Dir, "stopped")), []string{"db", "web"}
+	must.Do(t, stops.KeepBlanks(len(vms)))
+	for i, size := 0, 1<<20; size >= 512; i++ {
+		if err := durable.WriteFile(filepath.Join(d.Dir, fmt.Sprint(i)), make([]byte, size)); errors.Is(err, syscall.ENOSPC) {
+			size /= 2
+		} else {
+			must.Do(t, err)
+		}
+	}
+	for _, vm := range vms {
+		must.Do(t, stops.Write(keeper.StopNote{Spec: fleet.Spec{Name: vm}, Label: make([]byte, 5000)}))
+	}
+	if _, err := os.Stat(filepath.Join(string(stops), "0.blank")); err == nil {
+		t.Error("the disk was not full")
+	}
+	d.Reboot(0)
+	for _, vm := range vms {
+		if note, _ := stops.Read(vm); note.Spec.Name != vm {
+			t.Errorf("the note of %s is %+v", vm, note)
 		}
 	}
 }

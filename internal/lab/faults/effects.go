@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/testbed"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -36,6 +37,12 @@ func nothing() error { return nil }
 // apply begins a fault on the nodes at places. Held is the host, if any, whose
 // agent waits for this to return.
 func (e *effects) apply(fault scenario.Fault, places, from []string, nodes []*testbed.Node, held string) (effect, error) {
+	switch {
+	case fault.Link == scenario.MoveLink:
+		places = []string{topology.MoveLinkOf(places[0])}
+	case fault.Link == scenario.MainLink && fault.Do == scenario.Cut:
+		places = []string{topology.MainLinkOf(places[0])}
+	}
 	switch {
 	case fault.Do == scenario.Cut:
 		heal, err := e.cut(places, from, fault.OneWay)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 )
 
 // Resources are what a lab needs, or what a machine has.
@@ -75,6 +76,7 @@ func (need *Resources) add(g *scenario.Group) {
 	if !g.LocalDisk {
 		overhead += g.DiskSize // the lab's shared storage is in memory
 	}
+	overhead += guest.DiskSize(g.Fill, g.Memory)
 	need.Memory += resident(g) + overhead
 	need.Cores += cores
 }
@@ -98,6 +100,11 @@ func doubled(s *scenario.Scenario) fleet.Bytes {
 	var hosts, named, prepared []string
 	for _, step := range s.Steps {
 		switch {
+		case step.Stripe > 0:
+			for _, rack := range step.Places()[:min(step.AtOnce, len(step.Places()))] {
+				all := s.Fleet.Hosts(rack)
+				hosts = append(hosts, all[:min(step.Stripe, len(all))]...)
+			}
 		case step.Verb == scenario.Rollout: // which copies ahead for as many racks as it may close
 			prepared = append(prepared, s.Fleet.Hosts(step.Places()[:min(step.AtOnce, len(step.Places()))]...)...)
 		case step.CopiesAhead():

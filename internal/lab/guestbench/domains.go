@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -78,7 +77,7 @@ func CompareDomains(ctx context.Context, dir string, config DomainsConfig, repor
 	if err != nil {
 		return err
 	}
-	plan := layout.New(layout.Config{Dir: dir, Scenario: s})
+	plan := layout.New(layout.Config{Dir: dir, Scenario: s, SharedDisksAt: filepath.Join(dir, DisksDir)})
 	for i := range plan.Hosts {
 		plan.Hosts[i].HasLibvirt = true
 	}
@@ -106,48 +105,56 @@ func CompareDomains(ctx context.Context, dir string, config DomainsConfig, repor
 }
 
 func (c *comparison) bootDomains(ctx context.Context, dir string) (domains []fleet.Spec, err error) {
-	if err := cmp.Or(os.MkdirAll(dir, 0o755), libvirtd.Share(dir, c.DomainDisksDir())); err != nil { // libvirt sees no later mount
-		return nil, err
-	}
 	specs, err := c.buildAndBoot(ctx, dir, c.config.Scale)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.Local.AwaitLibvirt(ctx), c.joinBridges()); err != nil {
+	if err := cmp.Or(c.Local.AwaitLibvirt(ctx), c.joinBridges(), c.chooseVirshFlags()); err != nil {
 		return nil, err
-	}
-	if c.virshFlags, err = libvirtd.EnableTLS(); err != nil {
-		return nil, err
-	}
-	c.virshFlags = append(c.virshFlags, "--auto-converge", "--parallel", "--parallel-connections", parallelStreams)
-	if !c.config.Uncompressed {
-		c.virshFlags = append(c.virshFlags, libvirtd.ZstdFlags...)
 	}
 	model := specs[slices.Index(Roles(), c.config.Role)]
 	for i := range byte(c.config.Runs) {
 		spec := model
 		spec.Name = fmt.Sprint(model.Name, "-", i)
-		spec.NIC = fleet.NIC{MAC: fleet.MAC{0x52, 0x54, 0, 0, 1, i}, IP: netip.AddrFrom4([4]byte{100, 125, 1, i})}
 		spec.Guest.Disk = filepath.Join(c.DomainDisksDir(), spec.Name)
-		spec.Guest.CPUs, spec.Memory = domainsCPUs, model.Memory*fleet.Bytes(c.config.Scale)
+		spec.Memory = model.Memory * fleet.Bytes(c.config.Scale)
 		if out, err := exec.Command("cp", "--sparse=always", model.Guest.Disk, filepath.Join(dir, spec.Name)).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("copy a guest's disk: %w: %s", err, out)
 		}
-		if err := libvirtd.Daemon(home).Boot(ctx, spec); err != nil {
-			return nil, err
-		}
-		if err := c.Adopt(ctx, home, spec); err != nil {
+		if spec, err = c.bootDomain(ctx, home, spec, i); err != nil {
 			return nil, err
 		}
 		domains = append(domains, spec)
 	}
 	c.vms = c.VMs
-	for _, host := range []libvirtd.Daemon{home, away} { // or the first contender would wait while libvirt examines its QEMUs
-		if err := host.Virsh(ctx, "capabilities"); err != nil {
-			return nil, err
-		}
+	if err := awaitCapabilities(ctx, home, away); err != nil {
+		return nil, err
 	}
 	return domains, c.awaitGuests(ctx)
+}
+
+func (c *comparison) chooseVirshFlags() (err error) {
+	c.virshFlags, err = libvirtd.EnableTLS()
+	c.virshFlags = append(c.virshFlags, "--auto-converge", "--parallel", "--parallel-connections", parallelStreams)
+	if !c.config.Uncompressed {
+		c.virshFlags = append(c.virshFlags, libvirtd.ZstdFlags...)
+	}
+	return err
+}
+
+// bootDomain has Ferry adopt the domain before its guest has read its disk. Each domain needs a number of its own.
+func (c *comparison) bootDomain(ctx context.Context, host string, spec fleet.Spec, number byte) (fleet.Spec, error) {
+	spec.NIC = fleet.NIC{MAC: fleet.MAC{0x52, 0x54, 0, 0, 1, number}, IP: netip.AddrFrom4([4]byte{100, 125, 1, number})}
+	spec.Guest.CPUs = domainsCPUs
+	if err := libvirtd.Daemon(host).Boot(ctx, spec); err != nil {
+		return spec, err
+	}
+	return spec, c.Adopt(ctx, host, spec)
+}
+
+// awaitCapabilities spares the first contender the wait while libvirt examines its QEMUs.
+func awaitCapabilities(ctx context.Context, hosts ...string) error {
+	return wait.Each(hosts, func(host string) error { return libvirtd.Daemon(host).Virsh(ctx, "capabilities") })
 }
 
 // joinBridges makes the network of the domains that virsh moves, with its client on the bridge of a third host.
@@ -242,10 +249,5 @@ func (c *comparison) watch(ctx context.Context, contender string, domain fleet.S
 
 func (c *comparison) sentSoFar() (sent fleet.Bytes, err error) {
 	links, err := c.Local.ReadLinks()
-	for _, link := range links {
-		if link.Link == scenario.RackOf(home) || link.Link == scenario.RackOf(away) {
-			sent += link.Out
-		}
-	}
-	return sent, err
+	return sentBy(links, scenario.RackOf(home), scenario.RackOf(away)), err
 }

@@ -59,6 +59,13 @@ fleet: {racks: 3, hosts_per_rack: 1, host_memory: %dGiB, host_link: %[2]fMbit, r
   - {group: shared, count: %[1]d, at: [r0], tenant: guests, memory: 192MiB, hypervisor: libvirt, disk: true, disk_size: 16MiB, policy: {max_silence: 500ms}}
   - {group: local, count: %[1]d, at: [r0], tenant: guests, memory: 192MiB, hypervisor: libvirt, disk: local, disk_size: %[3]dMiB, policy: {max_silence: 500ms}}
 `
+	// bytesFleetFile takes the number of guests, and the link for moves in Mb/s.
+	bytesFleetFile = `
+name: bytes
+fleet: {racks: 4, hosts_per_rack: %d, host_memory: 2GiB, move_link: %fMbit, storage_link: 10Gbit, store_members: 1, controllers: 1, reflectors: 1}
+`
+	cpuInterval = 50 * time.Millisecond
+
 	countWritesFor = 5 * time.Second
 
 	// With domainsCPUs, a busy program seldom keeps the guest from answering its client.

@@ -46,18 +46,21 @@ func (f *fault) stopsServiceOf(node string) bool {
 	return f.stopsVMsOf(node) || (f.Do == scenario.Kill || f.Do == scenario.Freeze) && f.strikes(node)
 }
 
+// cutsMainLink is false for a cut of a link for moves, which no promise depends on.
+func (f *fault) cutsMainLink() bool { return f.Do == scenario.Cut && f.Link != scenario.MoveLink }
+
 // separates reports whether two nodes cannot talk. A cut in one direction is
 // enough for that, since every exchange needs both.
 func (f *fault) separates(a, b string) bool {
 	cuts := func(near, far string) bool {
 		return f.strikes(near) && (len(f.others) == 0 || slices.Contains(f.others, far))
 	}
-	return f.Do == scenario.Cut && a != b && (cuts(a, b) || cuts(b, a))
+	return f.cutsMainLink() && a != b && (cuts(a, b) || cuts(b, a))
 }
 
 // isolates reports whether a node can talk to nobody.
 func (f *fault) isolates(node string) bool {
-	return f.Do == scenario.Cut && len(f.others) == 0 && f.strikes(node)
+	return f.cutsMainLink() && len(f.others) == 0 && f.strikes(node)
 }
 
 func (c *checker) gatherFaults() {

@@ -140,6 +140,7 @@ func TestSteps(t *testing.T) {
 		{"the destination is overfilled", "placement broken", func(s *story) { s.Scenario.Fleet.HostMemory = fleet.GiB - 1 }},
 		{"a link runs at its rate", "", func(s *story) { s.carry("r0h0", 1000, 0); s.carry("r0h0", 2000, 1250e6+fleet.MiB) }},
 		{"a link is shaped only later", "", func(s *story) { s.Links[0].Rate = 0; s.carry("r0h0", 1000, 5000e6) }},
+		{"the storage's link runs over", "links broken", func(s *story) { s.carry(record.StorageLink, 1000, 0); s.carry(record.StorageLink, 2000, 1252e6) }},
 		{"a link runs over", "links broken", func(s *story) { s.carry("r0h0", 1000, 0); s.carry("r0h0", 2000, 1252e6) }},
 		{"a link runs over by less than its burst each time", "links broken", func(s *story) {
 			for i := range 10 {

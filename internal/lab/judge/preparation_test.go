@@ -63,9 +63,13 @@ func TestAPreparationsBytesRunUntilItsDrainBegins(t *testing.T) {
 	for ms, total := range []fleet.Bytes{990: 1, 1500: 500, 1950: 600, 2100: 630} {
 		if total > 0 {
 			s.carry("r0h0", ms, total*fleet.MiB)
+			s.carry(record.StorageLink, ms, total*fleet.KiB)
 		}
 	}
 	steps := s.judge(Options{}).Steps
+	if steps[0].StorageBytes != int64(599*fleet.KiB) || steps[1].StorageBytes != int64(30*fleet.KiB) {
+		t.Errorf("the storage's bytes are wrong: %+v", steps)
+	}
 	if steps[0].WireBytes != int64(599*fleet.MiB) || steps[1].WireBytes != int64(30*fleet.MiB) || steps[1].WireBound != steps[0].WireBound {
 		t.Errorf("the steps are %+v", steps)
 	}

@@ -122,6 +122,9 @@ type Step struct {
 	WireRatio float64          `json:"wire_ratio"`
 	WireBytes int64            `json:"wire_bytes"` // that left its VMs' hosts meanwhile
 
+	StorageBytes int64  `json:"storage_bytes"`           // that all hosts read over the storage_link meanwhile
+	StorageP99   Millis `json:"storage_p99_ms,omitzero"` // of a tenant's reads there
+
 	// Of a rollout: its moves that committed, and the VMs that ran in its racks.
 	Moves int `json:"moves,omitzero"`
 	VMs   int `json:"vms,omitzero"`

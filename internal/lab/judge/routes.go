@@ -8,8 +8,12 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
+
+// isBridged reports whether the VM is on the operator's own network. It then has no route, and only its packets are judged.
+func (v *vm) isBridged() bool { return v.Tenant == scenario.Bridges }
 
 func (c *checker) gatherTables() {
 	type key struct {
@@ -40,6 +44,9 @@ func (c *checker) gatherTables() {
 func (c *checker) checkSequences() {
 	for _, v := range c.vms {
 		grants := c.grants(v)
+		if v.isBridged() {
+			continue
+		}
 		for i, table := range v.tables {
 			if len(table) == 0 {
 				c.cannotCheck(SequenceOrder, "%s was never seen to have a route for %s", c.Hosts[i].Name, v.Name)
@@ -123,6 +130,9 @@ func (c *checker) lostPowerBetween(host string, from, to int64) bool {
 // checkConvergence times each resume to the last endpoint's table.
 func (c *checker) checkConvergence() {
 	for _, v := range c.vms {
+		if v.isBridged() {
+			continue
+		}
 		// A VM's sequences rise from move to move, so each table is read once.
 		unread := slices.Clone(v.tables)
 		for _, m := range v.moves {

@@ -253,7 +253,7 @@ func (c *checker) measureStep(s step) Step {
 		Seconds:   s.window.length().Seconds(),
 		Estimate:  s.answer.Estimate.Seconds(),
 		WireBound: bound.Seconds(),
-		WireBytes: int64(c.wireBytes(s)),
+		WireBytes: int64(c.wireBytes(s)), StorageBytes: int64(c.storageBytes(s)), StorageP99: c.storageP99(s),
 	}
 	if s.Verb == scenario.Rollout {
 		measured.Moves, measured.VMs = s.handovers(), len(s.vms)

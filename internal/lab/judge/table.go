@@ -71,6 +71,12 @@ func (s Step) figures() string {
 	if s.WireRatio > 0 {
 		text += fmt.Sprintf("; %.2f times the wire bound of %s; %s on the wire", s.WireRatio, seconds(s.WireBound), fleet.Bytes(s.WireBytes))
 	}
+	if s.StorageBytes > 0 {
+		text += fmt.Sprintf("; %s from the storage", fleet.Bytes(s.StorageBytes))
+	}
+	if s.StorageP99 > 0 {
+		text += fmt.Sprintf("; a tenant's reads there took %s at p99", s.StorageP99)
+	}
 	return text
 }
 

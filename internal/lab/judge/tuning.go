@@ -2,8 +2,8 @@ package judge
 
 import "time"
 
-// These are the judge's own allowances, where the promises leave room. docs/lab.md
-// lists them. All are guesses, and to raise one is to pass more runs.
+// These are the judge's own allowances, where the promises leave room. All are
+// guesses, and to raise one is to pass more runs.
 const (
 	// maxClockError is the most doubt about time in which witnesses on different
 	// machines are still evidence. Two copies could overlap by that much unseen.

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -105,7 +106,7 @@ func (l load) add(v *vm, links []link) load {
 
 func (c *checker) busiest(loads load) (longest time.Duration) {
 	for l, bytes := range loads {
-		rate := c.Scenario.Fleet.HostLink
+		rate := cmp.Or(c.Scenario.Fleet.MoveLink, c.Scenario.Fleet.HostLink)
 		if scenario.IsPod(l.name) {
 			rate = c.Scenario.Fleet.PodUplink
 		} else if scenario.IsRack(l.name) {
@@ -119,10 +120,7 @@ func (c *checker) busiest(loads load) (longest time.Duration) {
 // wireBytes is what left the hosts of a step's VMs in its window, as their links
 // counted it: pages, headers, retries and tenants' replies alike. A preparation
 // runs until its drain begins.
-func (c *checker) wireBytes(s step) (total fleet.Bytes) {
-	if s.Verb == scenario.Prepare && s.answer.Outcome != scenario.Refused {
-		s.window = c.heldDuring(s.answer)
-	}
+func (c *checker) wireBytes(s step) fleet.Bytes {
 	sources := map[string]bool{}
 	for _, v := range s.vms {
 		sources[v.hostAt(s.from)] = true
@@ -130,9 +128,31 @@ func (c *checker) wireBytes(s step) (total fleet.Bytes) {
 	for _, m := range s.moves {
 		sources[m.From] = true
 	}
+	return c.sentDuring(s, func(link string) bool { return sources[strings.TrimSuffix(link, record.MoveLinkSuffix)] })
+}
+
+// storageBytes is what all hosts read from the shared storage in the same time, as its link counted it.
+func (c *checker) storageBytes(s step) fleet.Bytes {
+	return c.sentDuring(s, func(link string) bool { return link == record.StorageLink })
+}
+
+func (c *checker) storageP99(s step) Millis {
+	var took []Millis
+	for _, read := range c.TenantReads {
+		if s.window.holds(read.At) {
+			took = append(took, millis(read.Took))
+		}
+	}
+	return percentiles(took).P99
+}
+
+func (c *checker) sentDuring(s step, counts func(link string) bool) (total fleet.Bytes) {
+	if s.Verb == scenario.Prepare && s.answer.Outcome != scenario.Refused {
+		s.window = c.heldDuring(s.answer)
+	}
 	last := map[string]record.Link{}
 	for _, now := range c.Links {
-		if !now.Out || !sources[now.Name] {
+		if !now.Out || !counts(now.Name) {
 			continue
 		}
 		// A reading belongs to the step if most of the time since the last one does.
@@ -156,6 +176,9 @@ func (c *checker) checkLinks() {
 		if len(readings[link{host, true}]) == 0 {
 			c.cannotCheck(Links, "%s was never read", link{host, true})
 		}
+	}
+	if storage := (link{record.StorageLink, true}); c.Scenario.Fleet.StorageLink > 0 && len(readings[storage]) == 0 {
+		c.cannotCheck(Links, "%s was never read", storage)
 	}
 	for _, l := range slices.SortedFunc(maps.Keys(readings), func(a, b link) int { return strings.Compare(a.String(), b.String()) }) {
 		c.checkLink(l, readings[l])

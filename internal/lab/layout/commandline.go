@@ -39,6 +39,9 @@ func (l *Layout) CommandLine(n Node) []string {
 			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir(),
 			"--guest-dirs", strings.Join(guestfile.Anywhere, ","), "--libvirt", libvirtd.Daemon(n.Name).Socket()) // and never this machine's own
 		args = append(args, l.AgentFlags...)
+		if n.Move.Exists() {
+			args = append(args, "--move-addr", n.Move.Addr.String(), "--move-link", megabits(n.Move.Link))
+		}
 		if n.HasLibvirt {
 			args = append(args, "--move-emulated-domains")
 		}

@@ -42,9 +42,13 @@ type Config struct {
 	Record         string             // where a run writes its record; empty for a lab that only stays up
 	IsolatedGuests bool               // see linux.Image
 	TinyGuests     bool               // see linux.BuildTiny
+	GuestCPUs      int                // see linux.Image
 	WatchDelays    bool               // see delays.Watch
 	WatchCores     bool               // see delays.WatchCores
 	AgentFlags     []string           // beyond those that the scenario asks for
+
+	// SharedDisksAt, unless empty, is a directory to share in place of SharedDisks, for disks too large for memory.
+	SharedDisksAt string
 
 	// Launchers has, by rack, a program that runs its arguments in its own place, as env does. The
 	// rack's agents and libvirt daemons are started through it, so it can give them another QEMU.
@@ -82,6 +86,8 @@ type Layout struct {
 	SimNodes                        []Node // each runs a share of the simulated hosts
 	ModelledRacks                   []Node // each runs the hosts of one rack, if those are modelled
 
+	Storage Node // see HasStorageNode
+
 	ProbeHosts []string
 	ControlAt  string // the control VM's host; empty for a lab that only stays up, or is modelled
 }
@@ -99,12 +105,16 @@ func New(c Config) *Layout {
 		SimNodes:    simNodes(f, len(machines.extras)),
 	}
 	l.Operator.Here = true
+	l.Storage.Node = topology.Node{Name: record.StorageLink, Addr: addr(0, 8, 0), Link: f.StorageLink}
 	if c.Record != "" && !f.Modelled {
 		l.ControlAt, l.ProbeHosts = placeControl(s), probeHosts(s, len(machines.extras))
 	}
 	for r := range f.Racks {
 		for h := range f.HostsPerRack {
 			l.addHost(scenario.HostName(r, h), scenario.RackName(r), addr(1+r, 0, h), f.HostLink, f.HostMemory)
+			if f.MoveLink > 0 {
+				l.Hosts[len(l.Hosts)-1].Move = topology.MoveNetworkOf(r, h, f.MoveLink)
+			}
 		}
 	}
 	for i, name := range l.ProbeHosts {
@@ -168,6 +178,9 @@ func placeControl(s *scenario.Scenario) string {
 	return ControlHost
 }
 
+// HasStorageNode reports whether the shared storage is a node on the spine, with a link of its own.
+func (l *Layout) HasStorageNode() bool { return l.Storage.Link > 0 && !l.Scenario.Fleet.Modelled }
+
 // Daemons lists the nodes that run one of Ferry's daemons.
 func (l *Layout) Daemons() []Node {
 	return slices.Concat(l.Stores, l.Reflectors, l.Controllers, l.Hosts)
@@ -175,7 +188,7 @@ func (l *Layout) Daemons() []Node {
 
 // HostRecord is the ledger's record of a host, as its agent will register it.
 func (l *Layout) HostRecord(n Node) fleet.Host {
-	h := fleet.Host{Name: n.Name, Rack: cmp.Or(n.Rack, record.OwnRack), Addr: n.Addr, Memory: n.memory, Link: n.Link}
+	h := fleet.Host{Name: n.Name, Rack: cmp.Or(n.Rack, record.OwnRack), Addr: n.Addr, Memory: n.memory, Link: n.Link, MoveNetwork: n.Move}
 	if n.Rack != "" {
 		f := l.Scenario.Fleet
 		h.Uplink, h.Pod, h.PodUplink = f.RackUplink, f.PodOf(n.Rack), f.PodUplink

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -67,7 +68,11 @@ func (l *Layout) LocalDisksDir() string { return filepath.Join(l.Dir, NodesDir, 
 // SharedDisks is a directory that every host sees. Domains reach it through DomainDisksDir.
 const SharedDisks = sandbox.RunDir + "/shared"
 
-// DomainDisksDir is SharedDisks, as libvirtd.Share shows it.
+// SharedDisksSource is the directory that the lab shares.
+func (l *Layout) SharedDisksSource() string { return cmp.Or(l.SharedDisksAt, SharedDisks) }
+
+// DomainDisksDir is that directory as the hosts see it: through package storage if the fleet has a
+// storage_link, and otherwise through libvirtd.Share.
 func (l *Layout) DomainDisksDir() string { return filepath.Join(l.Dir, NodesDir, "shared") }
 
 // GuestDisk is the image of a VM's disk, or empty if it has none. Unless the disk is local, it stands
@@ -78,7 +83,7 @@ func (l *Layout) GuestDisk(vm scenario.VM) string {
 		return ""
 	case vm.Group.LocalDisk:
 		return filepath.Join(l.LocalDisksDir(), vm.Name+".raw")
-	case vm.Group.Hypervisor == fleet.Libvirt:
+	case vm.Group.Hypervisor == fleet.Libvirt || l.HasStorageNode():
 		return filepath.Join(l.DomainDisksDir(), vm.Name+".raw")
 	}
 	return filepath.Join(sandbox.RunDir, vm.Name+".disk")

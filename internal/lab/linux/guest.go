@@ -52,9 +52,9 @@ type orders struct {
 // and one for its network.
 func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	g := fleet.DefaultGuest
-	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, 1+max(1, guest.Writers(w.Dirty))
+	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, max(1+max(1, guest.Writers(w.Dirty)), i.LeastCPUs)
 	if i.tiny {
-		g.CPUs = 1
+		g.CPUs = max(1, i.LeastCPUs)
 		return g
 	}
 	o := orders{Name: name, Workload: w}

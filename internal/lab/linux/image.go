@@ -75,6 +75,9 @@ type Image struct {
 	// a write. See journal/relay.md.
 	FlushesTLB bool
 
+	// LeastCPUs gives a guest more vCPUs than its workload needs. The others are idle.
+	LeastCPUs int
+
 	tiny bool // see BuildTiny
 }
 

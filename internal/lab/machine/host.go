@@ -94,10 +94,11 @@ func (n *node) Plug(spec fleet.Spec) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	ns, err := topology.Plug(n.ns, spec.Interface, spec.NIC)
-	if err == nil {
-		n.ports[spec.Name] = &port{spec, ns}
+	if err != nil {
+		return err
 	}
-	return err
+	n.ports[spec.Name] = &port{spec, ns}
+	return n.plugIntoBridge(spec)
 }
 
 func (n *node) Unplug(port string) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/simhosts"
+	"github.com/tallowmere/ferry/internal/lab/storage"
 	"github.com/tallowmere/ferry/internal/lab/tables"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
@@ -44,6 +45,7 @@ type Local struct {
 	net       *topology.Network
 	nodes     map[string]*node
 	image     linux.Image
+	storage   *storage.Storage // nil unless it has a node
 
 	// These are empty unless the hosts are modelled.
 	racks    []*modelledRack
@@ -83,7 +85,10 @@ func (m *Local) Build(authority *pki.Authority) error {
 		m.nodes[n.Name] = &node{Node: n, machine: m, faults: map[scenario.FaultKind]int{}, ports: map[string]*port{}, domains: libvirtd.Witness{Dir: n.WitnessDir()}}
 	}
 	m.addModelledHosts()
-	return cmp.Or(m.buildNetwork(), m.buildGuest(), m.issueCertificates(), os.MkdirAll(m.layout.LocalDisksDir(), 0o755))
+	if err := m.buildNetwork(); err != nil {
+		return err
+	}
+	return cmp.Or(m.shareDisks(), m.buildGuest(), m.issueCertificates(), os.MkdirAll(m.layout.LocalDisksDir(), 0o755))
 }
 
 func (m *Local) buildNetwork() (err error) {
@@ -101,6 +106,9 @@ func (m *Local) buildNetwork() (err error) {
 	for _, n := range slices.Concat([]layout.Node{l.Operator}, l.SimNodes, l.ModelledRacks, realOnes(l.Daemons())) {
 		plan.Nodes = append(plan.Nodes, n.Node)
 	}
+	if l.HasStorageNode() {
+		plan.Nodes = append(plan.Nodes, l.Storage.Node)
+	}
 	if m.net, err = topology.Build(plan); err != nil {
 		return err
 	}
@@ -113,10 +121,7 @@ func (m *Local) buildGuest() (err error) {
 		return nil
 	}
 	m.image, err = linux.BuildForLab(sandbox.RunDir, m.layout.TinyGuests)
-	m.image.Isolated = m.layout.IsolatedGuests
-	if m.layout.Scenario.SharesDomainsDisks() {
-		err = cmp.Or(err, os.MkdirAll(layout.SharedDisks, 0o755), libvirtd.Share(layout.SharedDisks, m.layout.DomainDisksDir()))
-	}
+	m.image.Isolated, m.image.LeastCPUs = m.layout.IsolatedGuests, m.layout.GuestCPUs
 	for _, vm := range m.layout.Scenario.VMs() {
 		if vm.Group.Disk && !vm.Group.LocalDisk {
 			err = cmp.Or(err, m.makeGuestDisk(m.layout.GuestDisk(vm), vm))

@@ -215,9 +215,9 @@ func (n *node) powerOn() (err error) {
 		return err
 	}
 	n.nsID.Store(n.ns.ID())
-	err = n.startLibvirt()
+	err = errors.Join(n.makeBridge(), n.startLibvirt())
 	for _, p := range n.ports {
-		err = errors.Join(err, topology.Replug(p.ns, n.ns, p.spec.Interface, p.spec.NIC))
+		err = errors.Join(err, topology.Replug(p.ns, n.ns, p.spec.Interface, p.spec.NIC), n.plugIntoBridge(p.spec))
 	}
 	if n.onBoot != nil {
 		n.onBoot()

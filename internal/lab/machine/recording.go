@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/tables"
 	"github.com/tallowmere/ferry/internal/lab/topology"
+	"github.com/tallowmere/ferry/internal/lab/usage"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -26,10 +27,17 @@ func (m *Local) BeginRecording(ctx context.Context, vms []fleet.VM, listener Lis
 	}
 	go m.acceptAgents(listener)
 	go m.watchDomains(ctx)
+	go m.watchUsage(ctx)
 	if m.layout.WatchDelays || m.layout.WatchCores {
 		m.watchDelays(ctx)
 	}
 	return m.probePaths(ctx)
+}
+
+func (m *Local) watchUsage(ctx context.Context) {
+	if err := usage.Watch(ctx, m.layout.Part, func(u record.Usage) { m.log.Add(record.Entry{Usage: &u}) }); err != nil {
+		m.fail(fmt.Errorf("read the cores' accounts: %w", err))
+	}
 }
 
 // watchDelays records how long this machine keeps each node waiting.

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -75,7 +76,7 @@ func (h *host) startAgent() error {
 	}
 	config := agent.Config{
 		Rack: self.Rack, Memory: self.Memory, VCPUs: self.VCPUs, Link: self.Link, Uplink: self.Uplink, Pod: self.Pod, PodUplink: self.PodUplink,
-		Reflectors: h.rack.Reflectors, Run: h.Run, Rehearsal: h.rack.Rehearsal,
+		Reflectors: h.rack.Reflectors, Run: h.Run, Rehearsal: h.rack.Rehearsal, CompressionCores: compress.DefaultCores,
 	}
 	platform := agent.Platform{OpenKernel: h.kernel.Load().open, Keepers: agentsKeepers{h.keepers, alive}, Dial: dialFrom(alive, self.Addr)}
 	platform.PathRate = func(to string) fleet.Rate { return h.keepers.links.path(self.Name, to).rate() }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
@@ -21,6 +22,8 @@ import (
 type keepers struct {
 	host  string
 	links *Links
+
+	compressing atomic.Int64 // the sum of the rates of its first passes
 
 	mu       sync.Mutex // guards the copies too
 	thawed   sync.Cond

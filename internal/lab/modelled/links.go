@@ -12,14 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/system/uptime"
 )
 
-// Links is every host's link and every rack's and pod's uplink, as queues that hold only numbers.
-// They are in a file that the lab and all the racks map. It is safe for concurrent use.
+// Links is every host's link, every rack's and pod's uplink and the storage's link, as queues that hold
+// only numbers. They are in a file that the lab and all the racks map. It is safe for concurrent use.
 type Links struct {
 	fleet  scenario.Fleet
 	names  []string
@@ -57,6 +58,9 @@ func (c class) chunkTime() time.Duration {
 // OpenLinks maps the links of a fleet. They are idle if the file is new.
 func OpenLinks(path string, f scenario.Fleet) (*Links, error) {
 	l := &Links{fleet: f, names: append(f.RackNames(), f.AllHosts()...), byName: map[string]*link{}}
+	if f.StorageLink > 0 {
+		l.names = append(l.names, record.StorageLink)
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -106,6 +110,9 @@ func (l *Links) Read() []topology.Reading {
 }
 
 func (l *Links) plannedRate(name string) fleet.Rate {
+	if name == record.StorageLink {
+		return l.fleet.StorageLink
+	}
 	if scenario.IsRack(name) {
 		return l.fleet.RackUplink
 	}
@@ -134,6 +141,19 @@ func (l *Links) path(from, to string) (p path) {
 	}
 	if from, to := scenario.RackOf(from), scenario.RackOf(to); from != to {
 		add(from, to, l.fleet.RackUplink)
+	}
+	return p
+}
+
+// pathFromStorage is the queues between the shared storage, which is on the spine, and a host.
+func (l *Links) pathFromStorage(to string) (p path) {
+	if storage := l.byName[record.StorageLink]; storage != nil {
+		p = append(p, hop{&storage.out, storage, l.fleet.StorageLink})
+	}
+	for name, rate := range map[string]fleet.Rate{to: l.fleet.HostLink, scenario.RackOf(to): l.fleet.RackUplink, l.fleet.PodOf(to): l.fleet.PodUplink} {
+		if in := l.byName[name]; in != nil {
+			p = append(p, hop{&in.in, in, rate})
+		}
 	}
 	return p
 }

@@ -27,6 +27,7 @@ type sender struct {
 	path    path
 	channel *stream.Conn
 	pace    pace.Pacer
+	fill    filler
 
 	sent, wire atomic.Int64
 
@@ -44,6 +45,7 @@ type sender struct {
 
 func (c heldCopy) NewSender(to string, channel *stream.Conn) (source.PageSender, source.DirtyCounter) {
 	s := &sender{vm: c, path: c.keepers.links.path(c.keepers.host, to), channel: channel, answeredAt: time.Now(), sampled: map[int]mark{}}
+	s.fill.path = c.keepers.links.pathFromStorage(to)
 	return s, s
 }
 
@@ -55,10 +57,17 @@ func (s *sender) Cold(ctx context.Context, begun func()) error {
 		s.visited[i] = protected
 	}
 	s.mu.Unlock()
+	cached := s.vm.onDisk()
+	defer s.fill.start(ctx, cached)()
 	begun()
 	for range stripes {
 		clean := 1 - float64(s.vm.writer.dirtied(protected, s.vm.writer.now()))/float64(s.vm.spec.Memory)
-		if err := s.send(ctx, fleet.Bytes(clean*float64(s.vm.nonZero()))/stripes, 1, bulk); err != nil {
+		if err := s.sendCold(ctx, fleet.Bytes(clean*float64(s.vm.nonZero()-cached))/stripes); err != nil {
+			return err
+		}
+	}
+	for s.fill.Left() > 0 {
+		if err := s.sendCold(ctx, s.fill.take(max(s.pace.Rate().In(bulkChunkTime), batch))); err != nil {
 			return err
 		}
 	}
@@ -217,7 +226,7 @@ func (s *sender) CheckTracking(ctx context.Context) error { return s.vm.Reread(c
 func (s *sender) CheckPaused(ctx context.Context) error   { return s.vm.Reread(ctx) }
 func (s *sender) Profile() (precopy.Profile, error)       { return s.vm.Profile() }
 func (s *sender) Limit(rate fleet.Rate)                   { s.pace.Set(rate) }
-func (s *sender) Sent() fleet.Bytes                       { return fleet.Bytes(s.sent.Load()) }
+func (s *sender) Sent() fleet.Bytes                       { return fleet.Bytes(s.sent.Load()) + s.fill.Saved() }
 func (s *sender) Wire() fleet.Bytes                       { return fleet.Bytes(s.wire.Load()) }
 func (s *sender) Passes() int                             { return s.passes }
 

@@ -65,7 +65,7 @@ func (c *vmCopy) changedShare(from, to mark) float64 {
 
 // Profile takes as long as a real one, and has no sampling error. It knows the VM's bursts at once.
 func (c *vmCopy) Profile() (precopy.Profile, error) {
-	profile := precopy.Profile{Memory: c.spec.Memory, NonZero: c.nonZero(), Channels: channels}
+	profile := precopy.Profile{Memory: c.spec.Memory, NonZero: c.nonZero(), OnDisk: c.onDisk(), Compression: c.compression(), Channels: channels}
 	w := &c.writer
 	from := w.now()
 	var to mark

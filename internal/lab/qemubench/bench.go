@@ -32,10 +32,13 @@ const InsideVerb = "bench-qemu-inside"
 type Case struct {
 	Name   string
 	Count  int
-	Memory string
+	Memory fleet.Bytes
 	Rate   string
 	Rivals []Tuning
 	Tiny   bool // the guest is not Linux: see linux.BuildTiny
+
+	CPUs       int           // at least
+	MaxSilence time.Duration // Ferry's policy; zero for the default
 }
 
 // A Tuning is one way to use QEMU's migration. Its cap on bandwidth is always
@@ -77,10 +80,10 @@ var (
 
 	// Cases are what is compared.
 	Cases = []Case{
-		{Name: "tiny", Count: 1, Memory: "1GiB", Rate: "0MB/s", Rivals: forTiny, Tiny: true},
-		{Name: "quiet", Count: 1, Memory: "1GiB", Rate: "0MB/s", Rivals: alone},
-		{Name: "busy", Count: 1, Memory: "1GiB", Rate: "900MB/s", Rivals: alone},
-		{Name: "eight", Count: 8, Memory: "512MiB", Rate: "900MB/s", Rivals: together},
+		{Name: "tiny", Count: 1, Memory: fleet.GiB, Rate: "0MB/s", Rivals: forTiny, Tiny: true},
+		{Name: "quiet", Count: 1, Memory: fleet.GiB, Rate: "0MB/s", Rivals: alone},
+		{Name: "busy", Count: 1, Memory: fleet.GiB, Rate: "900MB/s", Rivals: alone},
+		{Name: "eight", Count: 8, Memory: 512 * fleet.MiB, Rate: "900MB/s", Rivals: together},
 	}
 )
 
@@ -136,8 +139,8 @@ func (c Case) Trials(seed uint64, limit time.Duration, dir string) (trials []Tri
 			trials = append(trials, Trial{c, &rival, libvirt, seed, limit, dir})
 		}
 	}
-	// A domain's NIC lacks the interface that the tiny guest drives, and the lab's libvirt has no certificates.
-	return slices.DeleteFunc(trials, func(t Trial) bool { return t.Libvirt && (c.Tiny || t.Rival != nil && t.Rival.TLS) })
+	// The lab's libvirt has no certificates.
+	return slices.DeleteFunc(trials, func(t Trial) bool { return t.Libvirt && t.Rival != nil && t.Rival.TLS })
 }
 
 // Contender names who is on trial.
@@ -164,10 +167,11 @@ func (t Trial) scenario() (*scenario.Scenario, error) {
 	return scenario.Parse(fmt.Appendf(nil, `
 name: %s
 seed: %d
-fleet: {racks: 2, hosts_per_rack: 1, host_memory: 8GiB, host_link: 10Gbit}
-vms: [{group: guest, count: %d, at: r0h0, memory: %s, hypervisor: qemu, dirty: {rate: %s}}]
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: %dMiB, host_link: 10Gbit}
+vms: [{group: guest, count: %d, at: r0h0, memory: %dMiB, hypervisor: qemu, dirty: {rate: %s}, policy: {max_silence: %v}}]
 steps: [{at: %v, move: guest, to: r1h0, deadline: %v, expect: any}]
-`, t.Case.Name, t.Seed, t.Case.Count, t.Case.Memory, t.Case.Rate, warmUp, t.Limit))
+`, t.Case.Name, t.Seed, max(8*fleet.GiB, 2*t.Case.Memory)/fleet.MiB, t.Case.Count, t.Case.Memory/fleet.MiB, t.Case.Rate,
+		cmp.Or(t.Case.MaxSilence, fleet.DefaultPolicy.MaxSilence), warmUp, t.Limit))
 }
 
 // Run boots the guests, has them moved, and says what their client saw.
@@ -181,7 +185,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 		if t.Libvirt {
 			s.Groups[0].Hypervisor = fleet.Libvirt
 		}
-		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true, IsolatedGuests: isolated, TinyGuests: t.Case.Tiny})
+		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true, IsolatedGuests: isolated, TinyGuests: t.Case.Tiny, GuestCPUs: t.Case.CPUs})
 	} else {
 		input, _ := json.Marshal(t)
 		_, err = sandbox.Start(ctx, []string{InsideVerb, t.Dir}, bytes.NewReader(input))
@@ -195,6 +199,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	}
 	result := measure(run)
 	result.Case, result.Contender = t.Case.Name, t.Contender()
+	result.Libvirt, result.Rival = t.Libvirt, t.Rival != nil
 	switch {
 	case t.Libvirt && t.Rival != nil: // which leaves no figure for its CPU time
 	case t.Rival == nil:

@@ -30,6 +30,9 @@ type Result struct {
 
 	// WireBytes is what the links carried. It is measured only for Ferry.
 	WireBytes fleet.Bytes `json:"wire_bytes,omitzero"`
+
+	Libvirt bool `json:"libvirt,omitzero"` // the guests were its domains
+	Rival   bool `json:"rival,omitzero"`   // the contender was not Ferry
 }
 
 // afterwards is how long a move's silence is looked for after its end.
@@ -76,9 +79,8 @@ func (r *Result) add(requests []record.Request, from, to int64) {
 	r.Silences = append(r.Silences, float64(max(silence, to-heard))/float64(time.Millisecond))
 }
 
-// Table has a row for each case and contender, over all its runs.
-func Table(results []Result) string {
-	var rows [][]Result
+// byContender returns the runs of each case and contender, in the order of their first.
+func byContender(results []Result) (rows [][]Result) {
 	for _, r := range results {
 		i := slices.IndexFunc(rows, func(row []Result) bool { return row[0].Case == r.Case && row[0].Contender == r.Contender })
 		if i < 0 {
@@ -86,11 +88,17 @@ func Table(results []Result) string {
 		}
 		rows[i] = append(rows[i], r)
 	}
+	return rows
+}
 
+func median(sorted []float64) float64 { return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2 }
+
+// Table has a row for each case and contender, over all its runs.
+func Table(results []Result) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "case\tcontender\tmoved\tseconds\tsilence ms: median\tworst\tlost\tslowdown\tCPU s/GiB")
-	for _, row := range rows {
+	for _, row := range byContender(results) {
 		var all Result
 		var times, cpu []string
 		for _, r := range row {
@@ -102,9 +110,8 @@ func Table(results []Result) string {
 			}
 		}
 		slices.Sort(all.Silences)
-		n := len(all.Silences)
 		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%.0f\t%.0f\t%d\t%.2f\t%s\n", row[0].Case, row[0].Contender, all.Moved, all.Guests,
-			strings.Join(times, " "), (all.Silences[(n-1)/2]+all.Silences[n/2])/2, all.Silences[n-1], all.Lost, all.Slowdown, strings.Join(cpu, " "))
+			strings.Join(times, " "), median(all.Silences), slices.Max(all.Silences), all.Lost, all.Slowdown, strings.Join(cpu, " "))
 	}
 	table.Flush()
 	return text.String()

@@ -52,9 +52,9 @@ func TestWhatAClientSaw(t *testing.T) {
 
 func TestTheTableShowsEveryRun(t *testing.T) {
 	table := Table([]Result{
-		{"busy", "ferry", 2, 2, 1.5, []float64{10, 20}, 0, 0.1, 1.25, 0},
-		{"busy", "qemu", 2, 0, 60, []float64{1, 1}, 0, 0, 0, 0},
-		{"busy", "ferry", 2, 1, 2.5, []float64{30, 90}, 3, 0.3, 1.5, 0},
+		{"busy", "ferry", 2, 2, 1.5, []float64{10, 20}, 0, 0.1, 1.25, 0, false, false},
+		{"busy", "qemu", 2, 0, 60, []float64{1, 1}, 0, 0, 0, 0, false, true},
+		{"busy", "ferry", 2, 1, 2.5, []float64{30, 90}, 3, 0.3, 1.5, 0, false, false},
 	})
 	if row := strings.Join(strings.Fields(strings.Split(table, "\n")[1]), " "); row != "busy ferry 3/4 1.5 2.5 25 90 3 0.30 1.25 1.50" {
 		t.Errorf("got\n%s", table)

@@ -93,12 +93,12 @@ func (t Trial) bootAll(ctx context.Context, s *scenario.Scenario, h *hosts) (spe
 		err = os.WriteFile(filepath.Join(sandbox.RunDir, "keys.psk"), fmt.Appendf(nil, "qemu:%x\n", rand.Text()), 0o600)
 	}
 	if err == nil && t.Libvirt {
-		err = h.startLibvirt(ctx)
+		err = h.startLibvirt(ctx, filepath.Join(t.Dir, "rivals"))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	image.Isolated = isolated
+	image.Isolated, image.LeastCPUs = isolated, t.Case.CPUs
 	for i, vm := range s.VMs() {
 		spec := fleet.Spec{
 			Name: vm.Name, NIC: nic(1 + i), Memory: vm.Group.Memory, Policy: vm.Group.Policy,

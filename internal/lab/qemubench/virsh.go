@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
-	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -19,9 +19,13 @@ type domain struct {
 	tuning   Tuning
 }
 
-func (h *hosts) startLibvirt(ctx context.Context) error {
+// startLibvirt empties dir, which must lie outside the sandbox's /run: each daemon has its own.
+func (h *hosts) startLibvirt(ctx context.Context, dir string) error {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
 	return wait.Each([]*host{h.source, h.destination}, func(host *host) error {
-		return libvirtd.Daemon(host.Name).Start(ctx, libvirtd.Host{Disk: filepath.Join(sandbox.RunDir, "disks", host.Name)}, host.ns.Start)
+		return libvirtd.Daemon(host.Name).Start(ctx, libvirtd.Host{Disk: filepath.Join(dir, host.Name)}, host.ns.Start)
 	})
 }
 

@@ -20,19 +20,21 @@ import (
 // in order of time.
 type Run struct {
 	Setup
-	Span      Span
-	Steps     []Step
-	Faults    []Fault
-	Trace     []trace.Event
-	Ledger    []Change
-	Links     []Link
-	Statuses  []Status
-	Leaks     []string
-	Blackouts []Blackout
+	Span        Span
+	Steps       []Step
+	Faults      []Fault
+	Trace       []trace.Event
+	Ledger      []Change
+	Links       []Link
+	TenantReads []TenantRead
+	Statuses    []Status
+	Leaks       []string
+	Blackouts   []Blackout
 
 	Comparisons []Comparison
 	Stalls      []Stall
 	Delays      []Delay
+	Usages      []Usage // in order for each part
 
 	Clients   []History
 	Installs  []Install
@@ -175,6 +177,9 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Delay != nil:
 		clock.correct(&e.Delay.Start, &e.Delay.End)
 		r.Delays = append(r.Delays, *e.Delay)
+	case e.Usage != nil:
+		clock.correct(&e.Usage.At)
+		r.Usages = append(r.Usages, *e.Usage)
 	case e.Gates != nil: // only a run on one machine has these, so they need no correction
 		r.Witnesses = append(r.Witnesses, e.Gates.Witnesses...)
 		r.Releases = append(r.Releases, e.Gates.Releases...)
@@ -183,6 +188,9 @@ func (r *Run) add(e Entry, clock timeline) {
 		r.Blackouts = append(r.Blackouts, *e.Blackout)
 	}
 	r.Leaks = append(r.Leaks, e.Leaks...)
+	if e.TenantRead != nil { // only a run on one machine has any
+		r.TenantReads = append(r.TenantReads, *e.TenantRead)
+	}
 	for _, link := range e.Links {
 		clock.correct(&link.Before, &link.After)
 		r.Links = append(r.Links, link)

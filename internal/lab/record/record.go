@@ -40,6 +40,8 @@ type Entry struct {
 	Comparison *Comparison `json:"comparison,omitzero"`
 	Stall      *Stall      `json:"stall,omitzero"`
 	Delay      *Delay      `json:"delay,omitzero"`
+	TenantRead *TenantRead `json:"tenant_read,omitzero"`
+	Usage      *Usage      `json:"usage,omitzero"`
 
 	// Leaks are what the fleet still held of its moves, long after they ended.
 	Leaks []string `json:"leaks,omitzero"`
@@ -93,6 +95,12 @@ type Clock struct {
 	Ahead time.Duration `json:"ahead"`
 	Error time.Duration `json:"error"` // Ahead is off by no more than this
 	At    int64         `json:"at"`    // Unix nanoseconds, on this machine's clock
+}
+
+// A TenantRead is one page that the lab has read over the storage's link, as a tenant would.
+type TenantRead struct {
+	At   int64         `json:"at"` // Unix nanoseconds
+	Took time.Duration `json:"took"`
 }
 
 // A Span is the time that is judged. The clients run from before its Start
@@ -216,6 +224,12 @@ type Change struct {
 	VM      fleet.VM  `json:"vm"`
 	Deleted bool      `json:"deleted,omitzero"`
 }
+
+// StorageLink is the name of the shared storage's link.
+const StorageLink = "lab-storage"
+
+// MoveLinkSuffix follows a host's name in that of its link for moves.
+const MoveLinkSuffix = "-move"
 
 // A Link is one reading of the counter of one direction of a link. Every link
 // is logged when a step starts and ends, and a few times a second while it is busy.

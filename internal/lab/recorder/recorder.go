@@ -78,6 +78,9 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 			r.logLinks(false)
 		}
 	}()
+	if err := r.timeTenantReads(ctx); err != nil {
+		return setup, err
+	}
 	// This machine begins first, so that it is ready for the others' events.
 	events := listener{r, atPhase}
 	begin := func(m machine.Machine) error { return m.BeginRecording(ctx, bed.VMs, events) }

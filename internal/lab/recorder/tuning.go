@@ -14,3 +14,9 @@ const (
 	// ledgerSyncTimeout bounds the wait for the ledger's last changes.
 	ledgerSyncTimeout = 3 * time.Second
 )
+
+// The lab's own tenant reads a page of the shared storage this often, and has at most so many reads under way.
+const (
+	tenantReadInterval = 5 * time.Millisecond
+	mostTenantReads    = 64
+)

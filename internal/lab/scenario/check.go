@@ -54,6 +54,9 @@ func (s *Scenario) complete(fleetLine int) error {
 			}
 			step.Subject, step.Also = all[0], all[1:]
 		}
+		if step.Stripe > 0 && step.AtOnce == 0 {
+			step.AtOnce = s.Fleet.Racks
+		}
 		if err := s.checkStep(*step); err != nil {
 			return strict.ErrorAt(step.Line, "%v", err)
 		}
@@ -74,11 +77,13 @@ func (s *Scenario) ModelHosts() error {
 
 func (f *Fleet) complete(vms int) error {
 	hosts := f.Racks * f.HostsPerRack
-	f.RackUplink = cmp.Or(f.RackUplink, f.HostLink*fleet.Rate(f.HostsPerRack))
+	f.RackUplink = cmp.Or(f.RackUplink, (f.HostLink+f.MoveLink)*fleet.Rate(f.HostsPerRack))
 	f.Endpoints, f.Routes = cmp.Or(f.Endpoints, hosts), cmp.Or(f.Routes, vms)
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, f.StoreMembers):
 		return fmt.Errorf("a store has 1, 3 or 5 members, not %d", f.StoreMembers)
+	case f.MoveLink > 0 && f.Modelled:
+		return errors.New("modelled hosts have no move_link")
 	case f.Drives && f.Modelled:
 		return errors.New("modelled hosts have no drives")
 	case (f.RacksPerPod > 0) != (f.PodUplink > 0):
@@ -119,11 +124,17 @@ func (s *Scenario) checkGroup(i int) error {
 		return fmt.Errorf("group %s has hypervisor: %s, and modelled hosts run no guests", g.Name, g.Hypervisor)
 	case g.Disk && g.Hypervisor == fleet.Standin:
 		return fmt.Errorf("group %s has a disk, which needs hypervisor: qemu or libvirt", g.Name)
+	case g.Bridged && g.Hypervisor != fleet.Libvirt:
+		return fmt.Errorf("group %s is bridged, which needs hypervisor: libvirt", g.Name)
+	case g.Tenant == Bridges:
+		return fmt.Errorf("group %s has the tenant %s, which is the lab's name for the hosts' own bridges", g.Name, Bridges)
 	case g.DiskSize > 0 && !g.Disk:
 		return fmt.Errorf("group %s has a disk_size, which needs disk: true or local", g.Name)
 	case g.DiskSize%fleet.MiB != 0 || g.DiskSize > fleet.TiB:
 		return fmt.Errorf("the disk_size of group %s must be a whole number of MiB, up to 1TiB", g.Name)
-	case g.Fill.Zero+g.Fill.Text > 1+1e-9:
+	case g.Fill.Disk > 0 && g.Hypervisor != fleet.Standin:
+		return fmt.Errorf("group %s has a fill from disk, which is only for stand-ins", g.Name)
+	case g.Fill.Zero+g.Fill.Text+g.Fill.Disk > 1+1e-9:
 		return fmt.Errorf("the shares in group %s's fill add up to more than 1", g.Name)
 	case g.Dirty.Burst.For > g.Dirty.Burst.Every:
 		return fmt.Errorf("a burst cannot last %v and come every %v", g.Dirty.Burst.For, g.Dirty.Burst.Every)
@@ -173,6 +184,10 @@ func (s *Scenario) checkFault(f Fault) error {
 	}
 	if f.Do == Lag && f.Target != Reflector && f.Target != Reflectors {
 		return fmt.Errorf("only %s or %s can lag, not %s", Reflector, Reflectors, f.Target)
+	}
+	isHost := slices.Contains([]Target{Source, Destination, AnyHost}, f.Target) || slices.Contains(s.Fleet.AllHosts(), string(f.Target))
+	if f.Link != "" && (s.Fleet.MoveLink == 0 || !isHost) {
+		return errors.New("a fault can name a link only of a host, in a fleet that has a move_link")
 	}
 	if f.From != "" {
 		return cmp.Or(s.checkTarget(f.Target, f.When), s.checkTarget(f.From, f.When))

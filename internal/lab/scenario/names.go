@@ -52,7 +52,7 @@ func (f Fleet) RackNames() []string {
 // neither adds nothing.
 func (f Fleet) Hosts(places ...string) []string {
 	var hosts []string
-	for _, place := range places {
+	for _, place := range fleet.Parts(places...) {
 		rack := RackOf(place)
 		r, ok := numbered(rack, "r", f.Racks)
 		if !ok {
@@ -95,6 +95,9 @@ func (s *Scenario) SeedOf(vm VM) uint64 {
 
 // TenantOf is the tenant of a VM's group, or else is drawn from tenant-0, tenant-1 and so on.
 func (s *Scenario) TenantOf(vm VM) string {
+	if vm.Group.Bridged {
+		return Bridges
+	}
 	if vm.Group.Tenants == 0 {
 		return vm.Group.Tenant
 	}
@@ -109,6 +112,14 @@ func (s *Scenario) HasLinuxGuests() bool {
 // HasDomains reports whether libvirt runs any of the VMs.
 func (s *Scenario) HasDomains() bool {
 	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.Libvirt })
+}
+
+// Bridges stands for a tenant whose network is the hosts' own bridges. Ferry knows nothing of it.
+const Bridges = "own-bridges"
+
+// HasBridges reports whether any domain stays on those.
+func (s *Scenario) HasBridges() bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Bridged })
 }
 
 // SharesDomainsDisks reports whether some domain has a disk that every host sees.

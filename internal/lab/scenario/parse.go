@@ -82,7 +82,10 @@ func readFleet(f *Fleet) strict.Reader {
 		"hosts_per_rack": strict.Number(&f.HostsPerRack, 1, maxHosts),
 		"host_memory":    size(&f.HostMemory),
 		"host_link":      linkRate(&f.HostLink),
+		"move_link":      linkRate(&f.MoveLink),
 		"rack_uplink":    linkRate(&f.RackUplink),
+		"storage_link":   linkRate(&f.StorageLink),
+		"storage_auto":   strict.Bool(&f.StorageAuto),
 		"racks_per_pod":  strict.Number(&f.RacksPerPod, 1, maxRacks),
 		"pod_uplink":     linkRate(&f.PodUplink),
 		"priorities":     strict.Bool(&f.Priorities),
@@ -110,14 +113,16 @@ func readGroup(g *Group) strict.Reader {
 			"tenant":     strict.Text(&g.Tenant),
 			"tenants":    strict.Number(&g.Tenants, 1, maxVMs),
 			"hypervisor": strict.OneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU, fleet.Libvirt),
+			"bridged":    strict.Bool(&g.Bridged),
 			"disk":       readDisk(g),
 			"disk_size":  size(&g.DiskSize),
-			"fill":       strict.Mapping(strict.Keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
+			"fill":       strict.Mapping(strict.Keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text), "disk": share(&g.Fill.Disk)}),
 			"dirty":      readDirty(&g.Dirty),
 			"policy": strict.Mapping(strict.Keys{
-				"max_silence":  period(&g.Policy.MaxSilence),
-				"max_slowdown": share(&g.Policy.MaxSlowdown),
-				"spread":       readSpread(&g.Policy),
+				"max_silence":   period(&g.Policy.MaxSilence),
+				"max_slowdown":  share(&g.Policy.MaxSlowdown),
+				"check_silence": period(&g.Policy.CheckSilence),
+				"spread":        readSpread(&g.Policy),
 			}),
 		}, "group", "at", "memory")("a group of VMs", n)
 	}
@@ -240,7 +245,9 @@ func readStep(s *Step) strict.Reader {
 		case Undrain:
 			known["return"] = strict.Bool(&s.Return)
 		case Rollout:
-			s.AtOnce = 1
+			if known["stripe"] = strict.Number(&s.Stripe, 1, 64); strict.Lookup(n, "stripe") == nil {
+				s.AtOnce = 1
+			}
 			known["at_once"], known["reboot"] = strict.Number(&s.AtOnce, 1, 1e4), duration(&s.Reboot)
 		case Wait:
 			known["wait"] = duration(&s.Wait)
@@ -287,8 +294,9 @@ func readFault(f *Fault) strict.Reader {
 		switch f.Do {
 		case Cut:
 			known["from"], known["one_way"] = strict.Text(&f.From), strict.Bool(&f.OneWay)
+			known["link"] = strict.OneOf(&f.Link, MainLink, MoveLink)
 		case Slow:
-			known["rate"] = linkRate(&f.Rate)
+			known["rate"], known["link"] = linkRate(&f.Rate), strict.OneOf(&f.Link, MainLink, MoveLink)
 			required = append(required, "rate")
 		case Lag:
 			known["by"], known["jitter"] = duration(&f.By), duration(&f.Jitter)

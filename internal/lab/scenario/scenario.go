@@ -35,7 +35,10 @@ type Fleet struct {
 	HostsPerRack int         `json:"hosts_per_rack"`
 	HostMemory   fleet.Bytes `json:"host_memory"`
 	HostLink     fleet.Rate  `json:"host_link"`
+	MoveLink     fleet.Rate  `json:"move_link,omitzero"` // each host's second link, if it has one
 	RackUplink   fleet.Rate  `json:"rack_uplink"`
+	StorageLink  fleet.Rate  `json:"storage_link,omitzero"`  // by which all hosts together read shared disks
+	StorageAuto  bool        `json:"storage_auto,omitzero"`  // the controller is not told what that link can spare
 	RacksPerPod  int         `json:"racks_per_pod,omitzero"` // only modelled hosts have pods
 	PodUplink    fleet.Rate  `json:"pod_uplink,omitzero"`
 	Priorities   bool        `json:"priorities"`        // if not, every link is one queue, whatever a packet's DSCP
@@ -60,6 +63,7 @@ type Group struct {
 	Tenant     string           `json:"tenant"`
 	Tenants    int              `json:"tenants,omitzero"` // if not zero, the VMs are dealt over so many, in place of Tenant
 	Hypervisor fleet.Hypervisor `json:"hypervisor"`
+	Bridged    bool             `json:"bridged,omitzero"`    // the domains stay on their hosts' own bridges
 	Disk       bool             `json:"disk,omitzero"`       // the guest keeps its clients' writes on one
 	LocalDisk  bool             `json:"local_disk,omitzero"` // which is on its host's own drive
 	DiskSize   fleet.Bytes      `json:"disk_size,omitzero"`
@@ -130,6 +134,7 @@ type Step struct {
 	Partial   bool          `json:"partial,omitzero"`
 	Bandwidth fleet.Rate    `json:"bandwidth,omitzero"` // a cap on a Prepare
 	AtOnce    int           `json:"at_once,omitzero"`   // how many racks a Rollout may have closed
+	Stripe    int           `json:"stripe,omitzero"`    // how many hosts of each, if not all
 	Reboot    time.Duration `json:"reboot,omitzero"`    // how long each of them is off
 	Expect    []Outcome     `json:"expect"`
 	Line      int           `json:"line"`
@@ -203,6 +208,14 @@ const (
 	Store       Target = "store"
 )
 
+// A Link is one of a host's two. A Cut that names none strikes both, and a Slow the main one.
+type Link string
+
+const (
+	MainLink Link = "main"
+	MoveLink Link = "move"
+)
+
 // AnyVM, in a When, matches every VM.
 const AnyVM = "any"
 
@@ -225,6 +238,7 @@ type Fault struct {
 
 	From   Target        `json:"from,omitzero"`    // of a Cut
 	OneWay bool          `json:"one_way,omitzero"` // of a Cut
+	Link   Link          `json:"link,omitzero"`    // of a Cut or a Slow
 	Rate   fleet.Rate    `json:"rate,omitzero"`    // of a Slow
 	By     time.Duration `json:"by,omitzero"`      // of a Lag
 	Jitter time.Duration `json:"jitter,omitzero"`  // of a Lag
@@ -233,6 +247,9 @@ type Fault struct {
 
 func (f Fault) String() string {
 	s := string(f.Do) + " " + string(f.Target)
+	if f.Link != "" {
+		s += "'s " + string(f.Link) + " link"
+	}
 	if f.From != "" {
 		s += " from " + string(f.From)
 	}
@@ -248,7 +265,10 @@ func (f Fault) String() string {
 // Scale multiplies link rates and dirty rates by f, and divides deadlines and
 // the times of steps and faults by it: the same story, on slower machines.
 func (s *Scenario) Scale(f float64) {
-	rates := []*fleet.Rate{&s.Fleet.HostLink, &s.Fleet.RackUplink}
+	rates := []*fleet.Rate{&s.Fleet.HostLink, &s.Fleet.RackUplink, &s.Fleet.StorageLink}
+	if s.Fleet.MoveLink > 0 {
+		rates = append(rates, &s.Fleet.MoveLink)
+	}
 	if s.Fleet.PodUplink > 0 {
 		rates = append(rates, &s.Fleet.PodUplink)
 	}

@@ -51,7 +51,7 @@ steps: [{drain: r0}, {at: 0s, move: db}]
 faults: [{when: {phase: paused}, do: kill, target: source}]`)
 	for _, c := range []struct{ got, want any }{
 		{s.Seeded, false},
-		{s.Fleet, Fleet{2, 2, fleet.GiB, 10 * fleet.Gbit, 20 * fleet.Gbit, 0, 0, true, 4, 3, false, false, 2, 2, 3}},
+		{s.Fleet, Fleet{2, 2, fleet.GiB, 10 * fleet.Gbit, 0, 20 * fleet.Gbit, 0, false, 0, 0, true, 4, 3, false, false, 2, 2, 3}},
 		{s.Groups[0].Tenant, "default"},
 		{s.Groups[0].Policy, fleet.DefaultPolicy},
 		{s.Traffic[0], Traffic{To: "db", From: []string{"r0", "r1"}, Rate: 10, Size: 128, Line: 5}},

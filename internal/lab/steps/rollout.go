@@ -21,14 +21,14 @@ import (
 // rollout orders a rollout whose command cuts each rack's power for a while.
 func (p Player) rollout(ctx context.Context, played *record.Step, step scenario.Step) error {
 	submitted, err := p.Bed.API.SubmitRollout(ctx, &ferryv1.SubmitRolloutRequest{Order: &ferryv1.RolloutOrder{
-		Id: client.NewJobID(), Racks: step.Places(), AtOnce: int32(step.AtOnce), Deadline: durationpb.New(step.Deadline),
+		Id: client.NewJobID(), Racks: step.Places(), AtOnce: int32(step.AtOnce), Stripe: int32(step.Stripe), Deadline: durationpb.New(step.Deadline),
 		Command: "ferry lab power cycle $FERRY_RACK --for " + step.Reboot.String(), HardReset: true,
 	}})
 	if err != nil {
 		return err
 	}
 	rollout := submitted.Rollout
-	played.Estimate = rollout.Estimate.AsDuration() + time.Duration(countWaves(rollout))*step.Reboot
+	played.Estimate = rollout.Estimate.AsDuration() + time.Duration(rollout.Waves())*step.Reboot
 	if !rollout.Over() {
 		if rollout, err = p.attend(ctx, played, step, rollout); err != nil {
 			return err
@@ -50,13 +50,6 @@ func (p Player) rollout(ctx context.Context, played *record.Step, step scenario.
 	return nil
 }
 
-func countWaves(rollout *ferryv1.Rollout) (waves int32) {
-	for _, rack := range rollout.Racks {
-		waves = max(waves, rack.Wave)
-	}
-	return waves
-}
-
 // attend follows a rollout to its end.
 func (p Player) attend(ctx context.Context, played *record.Step, step scenario.Step, rollout *ferryv1.Rollout) (_ *ferryv1.Rollout, err error) {
 	var (
@@ -64,6 +57,8 @@ func (p Player) attend(ctx context.Context, played *record.Step, step scenario.S
 		news    strings.Builder
 		started sync.Map // has each rack whose command has been
 	)
+	// After a mere power cut, the rollout must go on by itself.
+	mayLoseWrites := slices.ContainsFunc(p.Bed.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Wipe || f.Do == scenario.Rewind })
 	meter := show.NewRolloutMeter(&news)
 	attendant := client.Attendant{API: p.Bed.API}
 	attendant.Run = func(rack, _ string, _ []string) error {
@@ -80,7 +75,7 @@ func (p Player) attend(ctx context.Context, played *record.Step, step scenario.S
 			p.Bed.Progress.Printf("%s", strings.TrimSpace(line[len(time.TimeOnly):]))
 		}
 		news.Reset()
-		if action := operatorsAnswer(now, &started); action != "" {
+		if action := operatorsAnswer(now, &started); action != "" && (!now.PausedByStore || mayLoseWrites) {
 			// If this fails, the rollout is in the same stage when it is next seen.
 			_, _ = p.Bed.API.SteerRollout(ctx, &ferryv1.SteerRolloutRequest{Id: now.Order.Id, Action: action})
 		}

@@ -36,10 +36,12 @@ func (b *Testbed) adoptDomains(ctx context.Context) error {
 
 // Adopt has Ferry adopt a domain that a host's libvirt runs, and adds its record to VMs.
 func (b *Testbed) Adopt(ctx context.Context, host string, spec fleet.Spec) error {
-	adopted, err := b.API.AdoptDomains(ctx, &ferryv1.AdoptDomainsRequest{
-		At: host, Names: []string{spec.Name}, Group: spec.Group, Policy: ferryv1.PolicyOf(spec.Policy),
-		Join: map[string]string{libvirtd.Bridge: spec.Tenant}, Ips: map[string]string{spec.MAC.String(): spec.IP.String()},
-	})
+	request := &ferryv1.AdoptDomainsRequest{At: host, Names: []string{spec.Name}, Group: spec.Group, Policy: ferryv1.PolicyOf(spec.Policy)}
+	bridged := spec.Tenant == scenario.Bridges
+	if !bridged {
+		request.Join, request.Ips = map[string]string{libvirtd.Bridge: spec.Tenant}, map[string]string{spec.MAC.String(): spec.IP.String()}
+	}
+	adopted, err := b.API.AdoptDomains(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -49,6 +51,9 @@ func (b *Testbed) Adopt(ctx context.Context, host string, spec fleet.Spec) error
 	entry, err := b.Ledger.VM(ctx, spec.Name)
 	if err != nil {
 		return err
+	}
+	if bridged { // for the clients
+		entry.VM.Tenant, entry.VM.MAC, entry.VM.IP = spec.Tenant, spec.MAC, spec.IP
 	}
 	b.VMs = append(b.VMs, entry.VM)
 	return nil

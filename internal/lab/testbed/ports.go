@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/machine"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -29,6 +30,9 @@ type Port struct {
 
 	record fleet.VM // as the ledger first had it
 }
+
+// IsOnBridge reports whether the port is on its host's own bridge instead, and so unknown to Ferry.
+func (p *Port) IsOnBridge() bool { return p.Spec.Tenant == scenario.Bridges }
 
 // AskVM asks a VM for one answer.
 func (p *Port) AskVM(vm netip.Addr) error {
@@ -53,6 +57,9 @@ func (b *Testbed) OpenPort(ctx context.Context, tenant, host string) (*Port, err
 		return nil, fmt.Errorf("this lab has no host %s; it has %s", host, show.Names(hosts))
 	}
 	p := &Port{Spec: b.nextPortSpec(tenant), Host: b.Node(host)}
+	if p.IsOnBridge() {
+		return p, p.Host.Plug(p.Spec)
+	}
 	network, own, err := b.networkOf(ctx, tenant)
 	if err != nil {
 		return nil, err
@@ -113,6 +120,9 @@ func (b *Testbed) freeNIC(ctx context.Context, network fleet.TenantNetwork) (fle
 
 // ClosePort undoes OpenPort.
 func (b *Testbed) ClosePort(ctx context.Context, p *Port) error {
+	if p.IsOnBridge() {
+		return p.Host.Unplug(p.Spec.Name)
+	}
 	_, err := b.API.DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: []string{p.Spec.Name}})
 	return cmp.Or(err, p.Host.Unplug(p.Spec.Name))
 }
@@ -175,6 +185,9 @@ func (b *Testbed) keepPortsRegistered(ctx context.Context, ports []*Port) {
 // It writes the record itself. The controller would refuse while any other host is missing,
 // since it cannot know that nothing there has the port's address.
 func (b *Testbed) restorePort(ctx context.Context, p *Port) {
+	if p.IsOnBridge() {
+		return
+	}
 	wait.For(ctx, portClaimDelay)
 	_ = wait.Until(ctx, func() error {
 		entry, err := b.Ledger.VM(ctx, p.Spec.Name)

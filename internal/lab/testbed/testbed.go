@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/multimachine"
 	"github.com/tallowmere/ferry/internal/lab/progress"
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -81,7 +82,8 @@ func (b *Testbed) Boot(ctx context.Context) error {
 	if err := both.Wait(); err != nil {
 		return err
 	}
-	return wait.Each(b.Machines, func(m machine.Machine) error { return m.AwaitRoutes(ctx, b.VMs) })
+	routed := slices.DeleteFunc(slices.Clone(b.VMs), func(vm fleet.VM) bool { return vm.Tenant == scenario.Bridges })
+	return wait.Each(b.Machines, func(m machine.Machine) error { return m.AwaitRoutes(ctx, routed) })
 }
 
 // buildMachines has this machine, and any others, build their share of the fleet.

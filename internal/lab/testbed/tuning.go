@@ -31,3 +31,6 @@ const (
 	// before the lab does so.
 	portClaimDelay = 2 * time.Second
 )
+
+// spareStorage is the part of a storage_link that the lab, as the operator, gives to moves.
+const spareStorage = 0.8

@@ -32,7 +32,12 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(control), At: b.ControlAt})
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, machine.BootTimeout)
+	if err := b.writeStandinDisks(); err != nil {
+		return fmt.Errorf("write the stand-ins' disks: %w", err)
+	}
+
+	perMachine := memory / fleet.Bytes(len(b.Machines))
+	ctx, cancel := context.WithTimeout(ctx, machine.BootTimeout+time.Duration(perMachine/fleet.GiB)*guestFillTimePerGiB)
 	defer cancel()
 	if err := b.adoptDomains(ctx); err != nil || len(request.Vms) == 0 {
 		return err
@@ -59,7 +64,7 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 	g := vm.Group
 	spec := fleet.Spec{
 		Name: vm.Name, Group: g.Name, Tenant: b.Scenario.TenantOf(vm), Memory: g.Memory, Policy: g.Policy, Hypervisor: g.Hypervisor,
-		Workload: fleet.Workload{Seed: b.Scenario.SeedOf(vm), Fill: g.Fill, Dirty: g.Dirty},
+		Workload: fleet.Workload{Seed: b.Scenario.SeedOf(vm), Fill: g.Fill, Dirty: g.Dirty, Disk: b.standinDisk(vm)},
 	}
 	if g.Hypervisor.Abilities().Machine {
 		image := b.Local.GuestImage()
@@ -70,18 +75,18 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 	return spec
 }
 
-// AwaitGuests returns when Linux has booted in every QEMU guest, and answers. A run
+// AwaitGuests returns when Linux has booted in every QEMU guest, and every stand-in has read its disk. A run
 // does not need it, because its clients wait for the same thing.
 func (b *Testbed) AwaitGuests(ctx context.Context) error {
 	byTenant := map[string][]fleet.VM{}
 	for _, vm := range b.VMs {
-		if vm.Hypervisor.Abilities().Machine {
+		if vm.Hypervisor.Abilities().Machine || vm.Workload.Disk != "" {
 			byTenant[vm.Tenant] = append(byTenant[vm.Tenant], vm)
 		}
 	}
 	return b.unlessAGuestDies(ctx, func() error {
 		for tenant, guests := range byTenant {
-			b.Progress.Printf("waiting for Linux in %s", show.Count(len(guests), "guest"))
+			b.Progress.Printf("waiting for %s to boot", show.Count(len(guests), "guest"))
 			p, err := b.OpenPort(ctx, tenant, b.Hosts[len(b.Hosts)-1].Name)
 			if err != nil {
 				return err

@@ -23,6 +23,9 @@ type box struct {
 	prefixes []netip.Prefix // its addresses, or those of the nodes in its rack
 	local    []netip.Prefix // those of them that are on this machine
 
+	// A node's link for moves is a box of its own, in its owner's namespace. See movelink.go.
+	moveLink, owner *box
+
 	planned, rate fleet.Rate  // of its link; they differ while it is slowed
 	out, in       fleet.Bytes // carried before it was last powered off
 
@@ -71,7 +74,11 @@ func (b *box) plugIn(mtu int, oneQueue bool) error {
 	// A cable without a rate has no queue. To steer its packets would only cost an
 	// interrupt for each, which was a third of a reflector's time.
 	steer := b.planned > 0
-	c, err := connect(b.ns, b.above.ns, fmt.Sprint("port", b.number), mtu, steer)
+	nic, reaches := nicName, everywhere
+	if b.owner != nil {
+		nic, reaches = moveNICName, moveNetwork
+	}
+	c, err := connect(b.ns, b.above.ns, nic, fmt.Sprint("port", b.number), mtu, steer)
 	if err != nil {
 		return err
 	}
@@ -81,7 +88,7 @@ func (b *box) plugIn(mtu int, oneQueue bool) error {
 			return err
 		}
 	}
-	return errors.Join(c.setRate(0, b.rate), c.below.route(everywhere), c.above.route(b.local...))
+	return errors.Join(c.setRate(0, b.rate), c.below.route(reaches), c.above.route(b.local...))
 }
 
 // assign gives p the node's addresses. A block of thousands is a single route.
@@ -124,7 +131,7 @@ func (b *box) stop() (err error) {
 	if b.trunk != nil {
 		err = b.ns.netlink.LinkDel(b.trunk) // now, for its number may be wanted again at once
 	}
-	if b.ns != nil {
+	if b.ns != nil && b.owner == nil {
 		err = errors.Join(err, b.ns.Close())
 	}
 	b.ns, b.cable, b.trunk, b.process, b.power = nil, nil, nil, nil, nil

@@ -45,7 +45,7 @@ type cable struct {
 }
 
 // connect lays an unshaped cable from below's NIC to a new port of above.
-func connect(below, above *Namespace, portName string, mtu int, steer bool) (*cable, error) {
+func connect(below, above *Namespace, nic, portName string, mtu int, steer bool) (*cable, error) {
 	mask := "core/rps_default_mask=0"
 	if steer {
 		mask = "core/rps_default_mask=" + cpuMask(cores.Of(0))
@@ -55,7 +55,7 @@ func connect(below, above *Namespace, portName string, mtu int, steer bool) (*ca
 	}
 	veth := &netlink.Veth{
 		LinkAttrs: netlink.LinkAttrs{Name: portName, MTU: mtu, HardwareAddr: cableMAC, TxQLen: queuePackets, NumTxQueues: 1, NumRxQueues: 1},
-		PeerName:  nicName, PeerHardwareAddr: cableMAC, PeerTxQLen: queuePackets, PeerNamespace: netlink.NsFd(below.file.Fd()),
+		PeerName:  nic, PeerHardwareAddr: cableMAC, PeerTxQLen: queuePackets, PeerNamespace: netlink.NsFd(below.file.Fd()),
 	}
 	if err := above.netlink.LinkAdd(veth); err != nil {
 		return nil, fmt.Errorf("make a veth pair: %w", err)
@@ -66,7 +66,7 @@ func connect(below, above *Namespace, portName string, mtu int, steer bool) (*ca
 	}
 	var c cable
 	var errBelow, errAbove error
-	c.below, errBelow = openPort(below, nicName)
+	c.below, errBelow = openPort(below, nic)
 	c.above, errAbove = openPort(above, portName)
 	return &c, errors.Join(errBelow, errAbove)
 }

@@ -46,6 +46,9 @@ func (n *Network) change(name string, f func(*box) error) error {
 
 func (n *Network) powerOff(b *box) error {
 	err := b.unplug()
+	if b.moveLink != nil {
+		err = errors.Join(err, n.powerOff(b.moveLink))
+	}
 	for _, node := range n.below(b) {
 		err = errors.Join(err, n.powerOff(node))
 	}
@@ -55,6 +58,9 @@ func (n *Network) powerOff(b *box) error {
 func (n *Network) powerOn(b *box) error {
 	if err := n.start(b); err != nil {
 		return fmt.Errorf("power on %s: %w", b.name, err)
+	}
+	if b.moveLink != nil {
+		return n.powerOn(b.moveLink)
 	}
 	for _, below := range n.below(b) {
 		if err := n.powerOn(below); err != nil {
@@ -69,7 +75,9 @@ func (n *Network) start(b *box) (err error) {
 	if b.ns != nil || b.away() {
 		return nil
 	}
-	if b.node != nil {
+	if b.owner != nil {
+		b.ns = b.owner.ns
+	} else if b.node != nil {
 		b.ns, err = b.node.namespace()
 	} else if err = b.startSwitch(n.plan.Switch(b.name)); err == nil {
 		err = n.openTrunk(b)
@@ -142,11 +150,11 @@ func (n *Network) sides(names []string) (map[netip.Prefix]*box, error) {
 			sides[prefix] = b.above
 			continue
 		}
-		b, err := n.find(name)
+		b, prefixes, err := n.findAddresses(name)
 		if err != nil {
 			return nil, err
 		}
-		for _, prefix := range b.prefixes {
+		for _, prefix := range prefixes {
 			sides[prefix] = b
 			if b.node != nil {
 				sides[prefix] = b.above

@@ -83,6 +83,12 @@ func (ns *Namespace) DialContext(ctx context.Context, network, address string) (
 	return conn, err
 }
 
+// IsPluggedIn reports whether ns has a cable to a switch or a host.
+func (ns *Namespace) IsPluggedIn() bool {
+	_, err := ns.netlink.LinkByName(nicName)
+	return err == nil
+}
+
 // Pids lists the other processes that run in ns, whoever started them. It adds their children
 // that have left it, as QEMU does, and any QEMU that has outlived its parent.
 func (ns *Namespace) Pids() ([]int, error) {

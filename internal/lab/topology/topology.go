@@ -54,7 +54,7 @@ type Rack struct {
 	Uplink fleet.Rate // each way; zero for unshaped
 }
 
-// A Node is a machine with one link.
+// A Node is a machine with one link, and perhaps a second for moves.
 type Node struct {
 	Name  string
 	Rack  string // empty for a node on the spine
@@ -62,6 +62,7 @@ type Node struct {
 	Block netip.Prefix // if valid, the node has all these addresses too
 	Link  fleet.Rate   // each way; zero for unshaped
 	Part  int          // which of the Parts has it
+	Move  fleet.MoveNetwork
 
 	// Members are hosts with addresses in Block, by name. Each can be cut off or silenced alone.
 	Members map[string]netip.Addr
@@ -122,6 +123,9 @@ func Build(plan Plan) (*Network, error) {
 			rack.prefixes, rack.local = append(rack.prefixes, b.prefixes...), append(rack.local, b.local...)
 		}
 		n.boxes = append(n.boxes, b)
+		if node.Move.Exists() {
+			n.boxes = append(n.boxes, b.addMoveLink())
+		}
 	}
 	for i, b := range n.boxes {
 		b.number, b.rate = n.spine.number+1+i, b.planned

@@ -169,7 +169,7 @@ func (s snapshot) leaks() (leaks []string) {
 // disconnected lists the clients that their rebooted hosts have not taken back.
 func (s snapshot) disconnected(clients []*testbed.Port) (missing []string) {
 	for _, p := range clients {
-		if held, asked := s.hosts[p.Host.Name]; asked && s.controllerUp && !slices.Contains(held.ports, p.Spec.Name) {
+		if held, asked := s.hosts[p.Host.Name]; asked && s.controllerUp && !p.IsOnBridge() && !slices.Contains(held.ports, p.Spec.Name) {
 			missing = append(missing, fmt.Sprintf("%s has not connected its client %s again", p.Host.Name, p.Spec.Name))
 		}
 	}

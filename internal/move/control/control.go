@@ -9,7 +9,12 @@
 //	              ▼         │               ▲              │
 //	          Comparing ────┴─────────► Prepared ◄─────────┘
 //
-// A move can also end at any stage. docs/architecture.md gives the condition of each arrow.
+// A move leaves Staged once it has a rate, for Comparing if the destination has a spare. A first pass
+// that was made ahead ends in Prepared, and Copy or Finish with a rate then has it catch up. Prepare
+// takes it back there from Copied. It converges only under Finish and outside a burst, and otherwise
+// returns to Copied when the pass ends. It is Ready while it waits for its turn, unless another mode or
+// a burst sends it back to Copied. A pause that is called off leads back to Converging, and a move that
+// has resumed ends when the ledger says so. A move can also end at any stage.
 package control
 
 import (
@@ -39,6 +44,9 @@ const (
 type Grant struct {
 	Mode Mode
 	Rate fleet.Rate // a cap; at zero the move is set up, and then waits
+
+	// Storage caps what the destination reads from shared storage to fill its copy. At zero it reads only local disks.
+	Storage fleet.Rate
 
 	// Sweep, in Prepare, means that the drain is near. Refreshing may then use all of Rate,
 	// beyond the budget that bounds it over a long wait.
@@ -76,7 +84,9 @@ func (g Grant) HasTurn(now time.Time) bool {
 // PolicyFor returns the policy that a move under the grant obeys, given the VM's own.
 func (g Grant) PolicyFor(own fleet.Policy) fleet.Policy {
 	if g.Policy != nil {
-		return *g.Policy
+		policy := *g.Policy
+		policy.CheckSilence = own.CheckSilence // which no order overrides
+		return policy
 	}
 	return own
 }

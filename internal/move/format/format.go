@@ -23,11 +23,23 @@ const Relay Feature = "relay"
 // HugePages lets a source name the blocks of its memory that have no holes. See package pages.
 const HugePages Feature = "huge-pages"
 
+// Redirect lets a source open connections for the frames of a domain's ports, and for the state of its filters.
+const Redirect Feature = "redirect"
+
+// DevicesAhead lets a source send a domain's device state in parts, while its QEMU is still saving the rest.
+const DevicesAhead Feature = "devices-ahead"
+
+// Fill lets a source have the destination read pages from the VM's disks. See package fill.
+const Fill Feature = "fill"
+
 // Known lists the features that this program can both send and receive.
-var Known = append(Format{Relay, HugePages}, ofThisHost()...)
+var Known = append(Format{Relay, HugePages, Redirect, DevicesAhead, Fill}, ofThisHost()...)
 
 // Has reports whether the format includes a feature.
 func (f Format) Has(feature Feature) bool { return slices.Contains(f, feature) }
+
+// CarriesFill reports whether a channel is for a fill's orders, and not for pages. Its format is then Fill alone.
+func (f Format) CarriesFill() bool { return slices.Equal(f, Format{Fill}) }
 
 // Common returns the features that both formats have.
 func (f Format) Common(other Format) (both Format) {

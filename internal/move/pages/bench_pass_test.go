@@ -162,8 +162,8 @@ func BenchmarkLastPass(b *testing.B) {
 	}
 	b.Run("untouched", last)
 	sender.touched.add(memory.Span{End: from.Pages() / sender.stripe})
-	for _, sender.scanners = range []int{1, sender.scanners} {
-		b.Run(fmt.Sprintf("%d-threads", channels*sender.scanners), last)
+	for _, sender.scanners = range []int{channels, sender.scanners} {
+		b.Run(fmt.Sprintf("%d-threads", sender.scanners), last)
 	}
 }
 

@@ -2,7 +2,9 @@ package pages
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -173,6 +175,34 @@ func TestCheckSinkFindsALaterChange(t *testing.T) {
 	p.to[3].bytes[7]++
 	if err := p.sender.CheckSink(t.Context(), p.whole); !errors.Is(err, ErrNotIdentical) {
 		t.Errorf("the check gave %v", err)
+	}
+}
+
+// Bug 1823.
+func TestASinkThatIsFreedDoesNotPassForAFaultyOne(t *testing.T) {
+	errFreed := errors.New("the sink has been freed")
+	for name, meetZeros := range map[string]func(*blockPair) error{
+		"a comparison": func(p *blockPair) error { return p.sender.CheckSink(t.Context(), p.whole) },
+		"a store": func(p *blockPair) error {
+			p.from[0].bytes[0]++
+			return cmp.Or(p.sender.Sync(t.Context(), p.whole, true), p.sender.WaitAcked(0))
+		},
+	} {
+		var isFreed atomic.Bool
+		p := newBlockPair(t)
+		p.connect(func(sink Sink, keys keyed.Keys, channels int) *Receiver {
+			r := NewReceiver(sink, keys, channels)
+			r.MayBeFreed(func() error { return map[bool]error{true: errFreed}[isFreed.Load()] })
+			return r
+		})
+		p.sync(p.whole...)
+		must.Do(t, p.sender.CheckSink(t.Context(), p.whole))
+		isFreed.Store(true)
+		p.to[0].deaf.Store(true)
+		clear(p.to[0].bytes)
+		if said := fmt.Sprint(meetZeros(p)); !strings.Contains(said, errFreed.Error()) || strings.Contains(said, ErrNotIdentical.Error()) {
+			t.Errorf("%s gave: %s", name, said)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -50,7 +51,8 @@ func (s *Sender) CheckTracking(ctx context.Context) error {
 
 // CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
 func (s *Sender) CheckPaused(ctx context.Context) error {
-	return s.checkSpan(ctx, s.source, s.whole, s.pauseThreads(memoryPerChecker, runtime.NumCPU()/2), true)
+	threads := min(int(fleet.Bytes(s.whole.End)*page/memoryPerChecker), runtime.NumCPU()/2)
+	return s.checkSpan(ctx, s.source, s.whole, max(threads, len(s.channels)), true)
 }
 
 func (s *Sender) checkSpan(ctx context.Context, from Source, span memory.Span, threads int, paused bool) error {

@@ -33,6 +33,9 @@ func (s *Sender) Defer(span memory.Span, runs []memory.Span) ([]memory.Span, err
 }
 
 func (s *Sender) harvestDeferred(span memory.Span, runs []memory.Span) ([]memory.Span, error) {
+	if err := s.splitAndDefer(span); err != nil {
+		return runs, err
+	}
 	before := len(runs)
 	runs, err := s.tracker.Harvest(span, runs)
 	s.deferred.add(runs[before:]...)
@@ -75,6 +78,16 @@ func (t deferringTracker) Written(span memory.Span, runs []memory.Span) ([]memor
 // CatchUp is Cold for a copy that was made a while ago. It sends each page that has
 // been written since, unless the VM writes it again before its turn.
 func (s *Sender) CatchUp(ctx context.Context) error {
+	if err := s.deferAll(); err != nil {
+		return err
+	}
+	if _, err := s.Resend(ctx, func(int) bool { return true }); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (s *Sender) deferAll() error {
 	s.trailing.discard() // it may be hours old
 	var runs []memory.Span
 	for piece := range s.whole.Pieces(scanPiece) {
@@ -83,10 +96,7 @@ func (s *Sender) CatchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := s.Resend(ctx, func(int) bool { return true }); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return nil
 }
 
 // Resend is a pass over the deferred pages that are chosen, and have not been written
@@ -130,7 +140,7 @@ func (c *channelSender) quietGroups(ctx context.Context, chosen func(page int) b
 			var written []memory.Span
 			scanned := false
 			for index := range c.deferred.within(stripe) {
-				if !chosen(index) {
+				if !chosen(index) || c.isHeld(index) {
 					continue
 				}
 				if !scanned {

@@ -82,14 +82,18 @@ func (e *encoder) dropCache() {
 	}
 }
 
-// looksRandom samples the top bits of 128 bytes. In random or encrypted data
-// about half are set; in text, numbers and pointers far fewer.
+// looksRandom samples 128 bytes. In random or encrypted data about half have their top bit set, and
+// hardly any is 0 or 0xff. Text and numbers fail the first test, and the kernel's pointers the second.
 func looksRandom(data []byte) bool {
-	set := 0
-	for at := 0; at < page; at += page / 16 {
-		set += bits.OnesCount64(binary.LittleEndian.Uint64(data[at:]) & 0x8080808080808080)
+	const tops = 0x8080808080808080
+	set, extremes := 0, 0
+	for at := 0; at < page; at += page/16 + 8 { // so that records of any size show several fields
+		word := binary.LittleEndian.Uint64(data[at:])
+		set += bits.OnesCount64(word & tops)
+		folded := word ^ (word&tops>>7)*0xff // in which both extremes are zero
+		extremes += bits.OnesCount64(^(folded + ^uint64(tops)) & tops)
 	}
-	return fewestRandomBits <= set && set <= mostRandomBits
+	return fewestRandomBits <= set && set <= mostRandomBits && extremes <= mostRandomExtremes
 }
 
 // decompress fills one page.

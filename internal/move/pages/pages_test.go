@@ -95,7 +95,7 @@ func (p *pair) connect(t *testing.T, receiver *Receiver, keys keyed.Keys) {
 	p.receiver = receiver
 	p.sender = NewSender(p.from.Memory(), p.tracker, keys, dial(t, receiver, usualChannels))
 	p.sender.Compress(compress.NewBudget(1))
-	p.sender.scanners = 3 // as for a large VM
+	p.sender.scanners = 3 * usualChannels // as for a large VM
 	p.sender.Limit(2 * fleet.Gbit)
 }
 

@@ -22,8 +22,18 @@ type Watcher interface {
 // A VM writes nothing while its host stands still, and would pass for calm. If
 // that may have happened it is watched again.
 func Profile(region memory.Region, tracker Watcher) (precopy.Profile, error) {
+	return profileIn(chooseWindows(region.Pages(), trackedWindowPages(region.Pages())), region, tracker)
+}
+
+// ProfileByReading is a Profile that costs the VM no fault. It reads a smaller sample again and again.
+func ProfileByReading(region memory.Region) (precopy.Profile, error) {
+	width := min(max(region.Pages()/sampleWindows/readFraction, fewestReadWindowPages), minWindowPages)
+	return profileIn(chooseWindows(region.Pages(), width), region, memory.Compare(region))
+}
+
+func profileIn(windows []memory.Span, region memory.Region, tracker Watcher) (precopy.Profile, error) {
 	for try := 1; ; try++ {
-		profile, err := measureProfile(region, tracker)
+		profile, err := measureProfile(windows, region, tracker)
 		if err != nil || try == maxProfileTries || !interrupted(profile.Curve) {
 			return profile, err
 		}
@@ -40,14 +50,14 @@ func interrupted(curve []precopy.Point) bool {
 	return false
 }
 
-func measureProfile(region memory.Region, tracker Watcher) (precopy.Profile, error) {
+func measureProfile(windows []memory.Span, region memory.Region, tracker Watcher) (precopy.Profile, error) {
 	nonZero, err := region.Allocated()
 	if err != nil {
 		return precopy.Profile{}, err
 	}
-	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Channels: Channels(region.Size, 0)}
+	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Channels: Channels(region.Size, 0), Scanners: scannersFor(region.Size)}
 
-	windows, sampled := chooseWindows(region.Pages())
+	sampled := len(windows) * windows[0].Len()
 	before, err := firstPages(region, windows)
 	if err != nil {
 		return profile, err
@@ -107,15 +117,19 @@ func changedShare(before, after []byte) float64 {
 	return float64(pieces*piece) / float64(max(pages, 1)*page)
 }
 
-// chooseWindows spreads windows evenly over a sixteenth of the memory, or over 64MiB
-// if that is more. They are many, so that a sequential writer crosses several.
-func chooseWindows(pages int) (windows []memory.Span, sampled int) {
+// trackedWindowPages lets the windows cover a sixteenth of the memory, or 64MiB if that is more.
+func trackedWindowPages(pages int) int {
+	return max(pages/sampleWindows/sampledFraction, minWindowPages)
+}
+
+// chooseWindows spreads windows evenly over the memory. They are many, so that a sequential writer crosses several.
+func chooseWindows(pages, width int) (windows []memory.Span) {
 	stride := max(pages/sampleWindows, 1)
-	size := min(max(stride/sampledFraction, minWindowPages), stride)
+	size := min(width, stride)
 	for first := 0; first+size <= pages; first += stride {
 		windows = append(windows, memory.Span{First: first, End: first + size})
 	}
-	return windows, len(windows) * size
+	return windows
 }
 
 // visitAll visits every window, and returns the middle of the time that took.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
@@ -18,6 +19,9 @@ import (
 // A Receiver fills a Sink.
 type Receiver struct {
 	staged *stagedCopy
+
+	fills   atomic.Int32 // that have begun
+	filling atomic.Bool
 
 	mu       sync.Mutex
 	changed  *sync.Cond
@@ -32,6 +36,10 @@ func NewReceiver(sink Sink, keys keyed.Keys, channels int) *Receiver {
 	r.changed = sync.NewCond(&r.mu)
 	return r
 }
+
+// MayBeFreed is for a sink whose pages may turn into zeros at any instant. checkWhole must fail from before that, and
+// its error then replaces any that the zeros cause. Call it before Serve.
+func (r *Receiver) MayBeFreed(checkWhole func() error) { r.staged.checkWhole = checkWhole }
 
 // Serve stores what one channel carries, until it fails or is closed.
 func (r *Receiver) Serve(conn Conn) error {
@@ -143,8 +151,8 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 			continue
 		}
 		// Sealing makes this check too. Checking after each pass as well means that a
-		// search for harmless changes is not left for the pause.
-		if r.endPass(channel) {
+		// search for harmless changes is not left for the pause. The passes beside a fill count as one.
+		if r.endPass(channel) && !r.filling.Load() {
 			if err := r.staged.checkUndisturbed(resending); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -159,7 +160,7 @@ func (m *stagedCopy) hash(kind request, numbers []uint32, store Store) (hashes [
 			var sum uint64
 			err := hashPages(m.keys.Check.Hasher(), m.sink, span, func(_ int, hash uint64) { sum += hash })
 			hashes = binary.BigEndian.AppendUint64(nil, sum)
-			return err
+			return cmp.Or(err, m.checkWhole()) // or the source would take freed pages for a fault
 		}
 		return fmt.Errorf("the source made a request of kind %#x with %d numbers, which means nothing", kind, len(numbers))
 	})

@@ -1,7 +1,11 @@
 package pages
 
 import (
+	"context"
+	"runtime"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -9,46 +13,65 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// pauseThreads is how many threads work on a paused VM's memory, if each should have at least that much of it.
-func (s *Sender) pauseThreads(each fleet.Bytes, cores int) int {
-	return max(len(s.channels), min(int(fleet.Bytes(s.whole.End)*page/each), cores))
-}
+// scannersFor is how many threads scan a memory of that size in its pause.
+func scannersFor(size fleet.Bytes) int { return min(int(size/memoryPerScanner), runtime.NumCPU()) }
 
-// addLastWritten is addWritten for all the channel's stripes. The last pass of a large VM is mostly
-// the scan of its page tables, so other threads scan the later stripes meanwhile.
-func (c *channelSender) addLastWritten() error {
-	stripes := slices.Collect(c.stripesOf(c.whole))
-	found := make([][]memory.Span, c.scanners)
-	share := func(scanner int) []memory.Span {
-		return stripes[scanner*len(stripes)/len(found) : (scanner+1)*len(stripes)/len(found)]
-	}
-	var scanning errgroup.Group
-	defer func() { _ = scanning.Wait() }() // after a failure of this thread's own
-	for scanner := 1; scanner < len(found); scanner++ {
-		scanning.Go(func() (err error) {
-			var runs []memory.Span
-			for _, stripe := range share(scanner) {
-				if runs, err = c.harvest(stripe, runs); err != nil {
-					return err
-				}
-				found[scanner] = append(found[scanner], runs...)
-			}
-			return nil
-		})
-	}
-	for _, stripe := range share(0) {
-		if err := c.addWritten(stripe); err != nil {
+// Last is Hot at full speed, for a paused VM. That of a large VM is mostly the scan of its page
+// tables, so more threads than it has channels do that first.
+func (s *Sender) Last(ctx context.Context) error {
+	harvest := s.harvest
+	if s.scanners > len(s.channels) {
+		found, err := s.harvestAll()
+		if err != nil {
 			return err
 		}
+		harvest = func(stripe memory.Span, _ []memory.Span) ([]memory.Span, error) {
+			return found[stripe.First/s.stripe], nil
+		}
 	}
-	if err := scanning.Wait(); err != nil {
-		return err
+	return s.pass(ctx, false, func(c *channelSender) error {
+		return c.eachStripe(func(stripe memory.Span) error {
+			runs, err := harvest(stripe, c.runs)
+			if err != nil {
+				return err
+			}
+			return c.addRuns(runs)
+		})
+	})
+}
+
+// harvestAll harvests each stripe. A thread takes one at a time, so that a slow core holds up little.
+func (s *Sender) harvestAll() ([][]memory.Span, error) {
+	all := slices.Collect(s.whole.Pieces(s.stripe))
+	found := make([][]memory.Span, len(all))
+	var taken atomic.Int64
+	var scanning errgroup.Group
+	for range s.scanners {
+		scanning.Go(func() (err error) {
+			for i := int(taken.Add(1) - 1); i < len(all) && err == nil; i = int(taken.Add(1) - 1) {
+				found[i], err = s.harvest(all[i], nil)
+			}
+			return err
+		})
 	}
-	return c.addRuns(slices.Concat(found...))
+	return found, scanning.Wait()
+}
+
+// Scanned says how long the channels spent scanning in the latest Hot, on average, and how long Last would.
+func (s *Sender) Scanned() (inHot, inLast time.Duration) {
+	for _, c := range s.channels {
+		inHot += c.scanned
+	}
+	return inHot / time.Duration(len(s.channels)), inHot / time.Duration(max(s.scanners, len(s.channels)))
 }
 
 func (c *channelSender) addWritten(stripe memory.Span) (err error) {
+	began := time.Now()
 	if c.runs, err = c.harvest(stripe, c.runs); err != nil {
+		return err
+	}
+	c.scanned += time.Since(began)
+	if err := c.splitHarvested(c.runs); err != nil {
 		return err
 	}
 	return c.addRuns(c.runs)

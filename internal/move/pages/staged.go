@@ -23,8 +23,9 @@ var ErrNotIdentical = errors.New(trace.NotIdentical)
 // It does not notice something else overwriting a page that it has already read back, unless the
 // sink does. journal/destination-digest.md says what noticing that would cost.
 type stagedCopy struct {
-	sink Sink
-	keys keyed.Keys
+	sink       Sink
+	keys       keyed.Keys
+	checkWhole func() error // see Receiver.MayBeFreed
 
 	// Channels hold mu for reading while they store, each to pages of its own. Whatever
 	// looks at the whole sink holds it for writing.
@@ -42,7 +43,7 @@ type stagedCopy struct {
 }
 
 func newStagedCopy(sink Sink, keys keyed.Keys) *stagedCopy {
-	return &stagedCopy{sink: sink, keys: keys, digest: newDigest(sink.Pages())}
+	return &stagedCopy{sink: sink, keys: keys, checkWhole: func() error { return nil }, digest: newDigest(sink.Pages())}
 }
 
 // store writes a batch into the sink, reads it back, and updates the digest.
@@ -138,7 +139,7 @@ func (m *stagedCopy) unlessFailed(step func() error) error {
 		if err == nil {
 			return nil
 		}
-		m.failure.CompareAndSwap(nil, new(cmp.Or(m.sink.Err(), err)))
+		m.failure.CompareAndSwap(nil, new(cmp.Or(m.checkWhole(), m.sink.Err(), err)))
 	}
 	return *m.failure.Load()
 }

@@ -27,9 +27,11 @@ func (s *Sender) Sync(ctx context.Context, spans []memory.Span, paced bool) erro
 		c.beginPass(ctx, paced)
 		for _, span := range spans {
 			for part := range c.stripesOf(span) {
-				if err := cmp.Or(context.Cause(ctx), c.add(part)); err != nil {
+				held, err := c.addUnheld(part)
+				if err := cmp.Or(context.Cause(ctx), err); err != nil {
 					return err
 				}
+				c.deferred.add(held...)
 			}
 		}
 		return c.send(true)

@@ -36,7 +36,7 @@ func (c *channelSender) notePassed(ctx context.Context, stripe memory.Span) {
 	}
 	c.passed.Store(int64(passed))
 	t := c.trailing
-	if t == nil {
+	if t == nil || c.filling != nil { // a fill changes the digest behind the pass
 		return
 	}
 	for _, other := range c.channels {

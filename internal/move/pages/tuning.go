@@ -38,6 +38,9 @@ const (
 	turnTime           = time.Millisecond
 	mostBatchesPerTurn = 8
 
+	// A first pass looks every splitAheadEvery for huge pages that the VM has begun to write. It is a guess.
+	splitAheadEvery = 20 * time.Millisecond
+
 	// unmapDelay lets a resumed VM find its cores first. Without it, a VM of 32GiB
 	// wrote nothing for 85ms after it resumed.
 	unmapDelay = 50 * time.Millisecond
@@ -73,6 +76,9 @@ const (
 	// Of 128 random bits, the number that are set lies between these bounds almost
 	// always: they are 3.5 standard deviations from the mean.
 	fewestRandomBits, mostRandomBits = 44, 84
+
+	// Of 128 random bytes, more than this many are 0 or 0xff once in 14,000 times.
+	mostRandomExtremes = 6
 )
 
 // Profiles. These are guesses that have held up in the lab.
@@ -91,6 +97,11 @@ const (
 	sampleWindows   = 512
 	sampledFraction = 16
 	minWindowPages  = 32
+
+	// A profile that reads its windows covers one page in readFraction, with from fewestReadWindowPages to
+	// minWindowPages in each. One look then takes 5 to 25 ms.
+	readFraction          = 128
+	fewestReadWindowPages = 8
 )
 
 // Samplers. See journal/bursts.md.
@@ -182,3 +193,13 @@ const (
 
 // A trailing check begins no sooner than one part in mostTrailedShare before the end of the first pass.
 const mostTrailedShare = 8
+
+// Filling from disks. See journal/filling-from-disks.md. All are guesses.
+const (
+	// The channels together claim what the link carries in claimTime, but at most one part in claimsToMeet of what is left.
+	claimTime    = 200 * time.Millisecond
+	claimsToMeet = 8
+
+	// maxFills bounds what a source can make a storage that has stalled hold up.
+	maxFills = 16
+)

@@ -7,8 +7,8 @@ const (
 	// maxAnswer is far more than QEMU's return path carries at once.
 	maxAnswer = 4 << 10
 
-	// maxGreeting holds two definitions of a domain that has hundreds of devices.
-	maxGreeting = 2 << 20
+	// maxGreeting holds two definitions of a domain, and two more for each of hundreds of snapshots.
+	maxGreeting = 16 << 20
 )
 
 // MaxUnread is what a destination lets wait in its channel: a millisecond at 10 Gb/s. QEMU takes what it has

@@ -29,7 +29,7 @@ func untilPause(p Profile, policy fleet.Policy, path fleet.Rate, latest time.Dur
 
 func TestTheStopRulePausesWhenTheForecastSays(t *testing.T) {
 	const path = 123 * fleet.MBps
-	policy := fleet.Policy{MaxSilence: time.Minute, MaxSlowdown: 0.9}
+	policy := fleet.Policy{MaxSilence: time.Minute}
 	for _, memory := range []fleet.Bytes{64 * fleet.MiB, 256 * fleet.MiB, fleet.GiB} {
 		for _, writes := range []fleet.Rate{0, 0.3, 0.8, 1.5, 2, 3, 10} {
 			p := even(memory, memory, writes*path)
@@ -52,5 +52,33 @@ func TestAVMThatShouldConvergeIsNotPausedForOneSlowPass(t *testing.T) {
 	rule.Follow(Estimate(even(fleet.GiB, fleet.GiB, 300*fleet.MBps), policy, link))
 	if first, second := rule.After(300*time.Millisecond), rule.After(400*time.Millisecond); first != Again || second != Again {
 		t.Errorf("the verdicts are %d and %d", first, second)
+	}
+}
+
+func TestAGenerousMaxSilenceIsNotSpentWhereAThrottleShortensThePause(t *testing.T) {
+	const path = 123 * fleet.MBps
+	tests := []struct {
+		writes      fleet.Rate
+		maxSlowdown float64
+		throttled   bool
+	}{
+		{0.3 * path, 0.9, false}, // its pause is short anyway
+		{2 * path, 0.9, true},
+		{2 * path, 0.1, false}, // too little to help
+		{50 * path, 0.9, false},
+	}
+	for _, test := range tests {
+		f := Estimate(even(256*fleet.MiB, 256*fleet.MiB, test.writes), fleet.Policy{MaxSilence: time.Minute, MaxSlowdown: test.maxSlowdown}, path)
+		if !f.Fits || (f.Slowdown > 0) != test.throttled || test.throttled && f.Pause > longLastPass {
+			t.Errorf("at %v and a max_slowdown of %g, the forecast is %+v", test.writes, test.maxSlowdown, f)
+		}
+	}
+}
+
+func TestALargeEmulatedGuestFitsTheDefaultPolicyOnFiveCores(t *testing.T) {
+	p := even(64*fleet.GiB, 64*fleet.MiB, 20*fleet.MBps)
+	p.Channels, p.Scanners, p.Devices, p.WarmUp = 4, 5, 8*time.Millisecond, 30*time.Millisecond
+	if f := Estimate(p, fleet.DefaultPolicy, link); !f.Fits {
+		t.Errorf("the forecast is %+v", f)
 	}
 }

@@ -2,6 +2,7 @@ package precopy
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,5 +112,23 @@ func TestAMoveWaitsForABurstAndIsThenGivenUp(t *testing.T) {
 		if verdicts[Wait] != waits || verdicts[Pause]+verdicts[Throttle] > 0 {
 			t.Errorf("with bursts expected %v, the verdicts were %v", expected, verdicts)
 		}
+	}
+}
+
+// Bug 1520: a guest was refused because its boot had "left it only" a few seconds at a time.
+func TestABootIsNoRhythm(t *testing.T) {
+	for periods, known := range map[string]bool{
+		"######.......":                       false,
+		".###...#####.......":                 false,
+		"###....###....###....###....###....": true,
+	} {
+		h := historyOf(periods)
+		h.Boots = true
+		if b := h.Bursts(); b.Known() != known {
+			t.Errorf("%s: %+v", periods, b)
+		}
+	}
+	if b := historyOf(".###...#####" + strings.Repeat(".", 300)).Bursts(); b.Quiet < 2*time.Minute {
+		t.Errorf("minutes after its boot, a guest has the rhythm %+v", b)
 	}
 }

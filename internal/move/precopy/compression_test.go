@@ -70,7 +70,7 @@ func TestMoreWireCarriesMoreMemoryAndGainsLess(t *testing.T) {
 func TestAnOutlookCountsOnCompression(t *testing.T) {
 	p := Profile{Memory: 8 * fleet.GiB, NonZero: 8 * fleet.GiB, Compression: Compression{Ratio: 2.5, Cores: 4}}
 	planned := (fleet.Gbit * fleet.Rate(p.Compression.Gain(fleet.Gbit))).Time(p.NonZero)
-	if needs := NewOutlook(p, fleet.DefaultPolicy, fleet.Gbit).Needs(time.Millisecond, 0, fleet.Gbit, time.Minute); needs > planned {
+	if needs := NewOutlook(p, fleet.DefaultPolicy, fleet.Gbit).Needs(time.Millisecond, 0, 0, fleet.Gbit, time.Minute); needs > planned {
 		t.Errorf("the move was planned to take %v, and its source says that it needs %v", planned, needs)
 	}
 }

@@ -1,10 +1,14 @@
 package precopy
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
+
+// A move is given up after maxSilencingPauses that were called off too late for max_silence. It is a guess.
+const maxSilencingPauses = 2
 
 // A DowntimeRule is the StopRule of a hypervisor that pauses by itself, and is only told what downtime
 // it may plan for. It also says how much to throttle the VM, since nothing but the passes shows how fast that writes.
@@ -16,6 +20,7 @@ type DowntimeRule struct {
 	devices, copyTime time.Duration
 	forecast          Forecast
 
+	silenced int // pauses that were called off, and outlasted max_silence all the same
 	allowed  bool
 	slowdown float64
 	previous time.Duration // the time of the last pass, or zero if that says nothing of the next
@@ -79,10 +84,20 @@ func (r *DowntimeRule) PutOff() (rest time.Duration) {
 	return r.StopRule.PutOff()
 }
 
+// NoteSilence takes the length of a pause that was called off. Undoing one takes libvirt's help, and can be slow.
+func (r *DowntimeRule) NoteSilence(took time.Duration) {
+	if took > r.policy.MaxSilence {
+		r.silenced++
+	}
+}
+
 // CheckPausesLeft fails if too many pauses have been called off. The hypervisor may pause again before any pass has ended.
 func (r *DowntimeRule) CheckPausesLeft() error {
 	if r.calledOff >= maxLatePauses {
 		return r.Reason()
+	}
+	if r.silenced >= maxSilencingPauses {
+		return fmt.Errorf("%d pauses could not hand the VM over, and were called off only after its max_silence of %v", r.silenced, r.policy.MaxSilence)
 	}
 	return nil
 }

@@ -29,3 +29,27 @@ func TestADomainIsThrottledOnlyIfItMustBeAndWithinItsPolicy(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1240.
+func TestADomainIsForecastNoScanOfItsPageTables(t *testing.T) {
+	small, large := even(fleet.GiB, fleet.GiB, 0), even(64*fleet.GiB, fleet.GiB, 0)
+	for _, p := range []*Profile{&small, &large} {
+		p.Relayed, p.Devices = true, 15*time.Millisecond
+	}
+	if f := Estimate(large, fleet.DefaultPolicy, link); !f.Fits || f.Pause != Estimate(small, fleet.DefaultPolicy, link).Pause {
+		t.Errorf("the forecast for 64 GiB is %+v", f)
+	}
+}
+
+func TestADomainIsNotPausedAgainAndAgainBeyondItsSilence(t *testing.T) {
+	rule := NewDowntimeRule(0, 0)
+	rule.Obey(fleet.DefaultPolicy)
+	limit := fleet.DefaultPolicy.MaxSilence
+	for i, took := range []time.Duration{limit, 2 * limit, limit, 2 * limit} {
+		rule.CalledOff()
+		rule.NoteSilence(took)
+		if err := rule.CheckPausesLeft(); (err != nil) != (i == 3) {
+			t.Errorf("after %d pauses: %v", i+1, err)
+		}
+	}
+}

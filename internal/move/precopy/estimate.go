@@ -19,7 +19,7 @@ type Forecast struct {
 	Time     time.Duration // for both
 	Pause    time.Duration
 	Silence  time.Duration // the pause, the hold before it, and the warm-up after it
-	Slowdown float64       // imposed during the hot passes; zero unless nothing else works
+	Slowdown float64       // imposed during the hot passes; zero unless nothing else gives a short pause
 
 	// Rehearsal is the pause that the stop rule will expect. It is Pause, unless the passes
 	// stop shrinking. The rule then goes by a whole pass, which carries up to twice as much.
@@ -44,10 +44,19 @@ func Estimate(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
 // estimateSteady takes the VM to go on writing as its curve says.
 func estimateSteady(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
 	f := simulate(p, policy, rate, 0)
-	if f.Fits || policy.MaxSlowdown == 0 {
+	if policy.MaxSlowdown == 0 || f.Fits && f.Pause-p.pauseFor(0, rate) <= longLastPass {
 		return f
 	}
-	if f = simulate(p, policy, rate, slowdownFor(p.WriteRate(), policy, rate)); f.Fits {
+	throttled := estimateThrottled(p, policy, rate)
+	if f.Fits && !(throttled.Fits && throttled.Pause <= scale(f.Pause, worthThrottling)) {
+		return f
+	}
+	return throttled
+}
+
+// estimateThrottled is for a VM that cannot move without a throttle, or only with a long pause.
+func estimateThrottled(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
+	if f := simulate(p, policy, rate, slowdownFor(p.WriteRate(), policy, rate)); f.Fits {
 		return f
 	}
 	// One rate can understate a VM, such as one that stalled while it was watched.
@@ -81,8 +90,17 @@ func scale(d time.Duration, factor float64) time.Duration {
 
 // pauseFor predicts a pause that begins with so much memory dirty.
 func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
-	perChannel := float64(p.Memory) / float64(fleet.GiB) / float64(cmp.Or(p.Channels, usualChannels))
-	return handoverCost + p.Devices + p.Disks + scale(scanCostPerGiB, perChannel) + rate.Time(dirty)
+	pause := handoverCost + p.Devices + p.Disks + rate.Time(dirty)
+	if p.Relayed { // QEMU's own log names the last pages, and Devices includes the reading of that
+		return pause
+	}
+	scan := ScanTime(p.Memory, max(cmp.Or(p.Channels, usualChannels), p.Scanners))
+	return pause + max(scan-scale(p.Devices, savingShare), 0)
+}
+
+// ScanTime is how long so many threads take to find the written pages, if none of the memory is on huge pages.
+func ScanTime(memory fleet.Bytes, threads int) time.Duration {
+	return scale(scanCostPerGiB, float64(memory)/float64(fleet.GiB)/float64(threads))
 }
 
 // AroundPause is the silence before and after a pause. The hold matters only beside a warm-up: by

@@ -13,6 +13,9 @@ type History struct {
 	Grain fleet.Bytes // the memory that one sampled page stands for
 	Reach fleet.Bytes // the memory that the VM has ever been seen to write
 
+	// Boots means that the history may begin with the boot of an operating system, which looks like a few bursts.
+	Boots bool
+
 	written []fleet.Bytes // oldest first
 }
 
@@ -78,7 +81,7 @@ func (h *History) Bursts() Bursts {
 
 	spells := h.spells(limit)
 	b, found := rhythm(spells)
-	if !found {
+	if !found || h.Boots && h.Length() < longestBoot && len(spells) <= mostSpellsOfBoot {
 		return Bursts{}
 	}
 	// The periods in which a burst begins or ends are only partly busy, so a burst is
@@ -139,7 +142,11 @@ func rhythm(spells []spell) (b Bursts, found bool) {
 	if now.busy {
 		usual = max(usual, now.periods)
 	}
-	b.For, b.Quiet = periods(usual)-partlyBusy, periods(quiets[len(quiets)/2])+partlyBusy
+	quiet := quiets[len(quiets)/2]
+	if !now.busy && now.periods > longerBurst*(slices.Max(quiets)+slices.Max(bursts)) {
+		quiet = now.periods
+	}
+	b.For, b.Quiet = periods(usual)-partlyBusy, periods(quiet)+partlyBusy
 	if !now.busy {
 		b.Phase = b.For + min(periods(now.periods), b.Quiet-partlyBusy) + partlyBusy/2
 		return b, true

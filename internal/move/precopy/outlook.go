@@ -57,9 +57,9 @@ func NewOutlook(p Profile, policy fleet.Policy, path fleet.Rate) *Outlook {
 	return &Outlook{profile: p, policy: policy, path: path}
 }
 
-// Needs takes the time since the last call, all that has been sent, the rate that was
-// granted meanwhile, and the time until the deadline.
-func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.Rate, left time.Duration) time.Duration {
+// Needs takes the time since the last call, all that has been sent, what the destination could still read
+// from the VM's disks, the rate that was granted meanwhile, and the time until the deadline.
+func (o *Outlook) Needs(elapsed time.Duration, sent, onDisk fleet.Bytes, granted fleet.Rate, left time.Duration) time.Duration {
 	o.starved += elapsed
 	if (sent - o.sent).Per(elapsed) >= min(granted, o.path)*starvedShare {
 		o.starved, o.starvedFrom = 0, sent
@@ -72,7 +72,7 @@ func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.R
 	if o.starved >= patience(left) {
 		rate = (sent - o.starvedFrom).Per(o.starved)
 	}
-	return rate.Time(o.profile.NonZero-sent) + Closing(o.profile, o.policy)
+	return rate.Time(o.profile.NonZero-sent-onDisk) + Closing(o.profile, o.policy)
 }
 
 // patience is how long a shortfall must last before it is expected to go on. A host that is short of

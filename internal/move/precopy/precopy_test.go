@@ -157,7 +157,7 @@ func TestOutlookNoticesASlowLinkAndNotASharedOne(t *testing.T) {
 	needs := func(gets fleet.Rate) (d time.Duration) {
 		o := NewOutlook(even(8*fleet.GiB, fleet.GiB, 0), policy(0), link)
 		for second := range time.Duration(5) {
-			d = o.Needs(time.Second, gets.In((second+1)*time.Second), link, 30*time.Second)
+			d = o.Needs(time.Second, gets.In((second+1)*time.Second), 0, link, 30*time.Second)
 		}
 		return d
 	}
@@ -203,8 +203,12 @@ func TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime(t *testing.T) {
 	for _, test := range tests {
 		rule := NewCheckRule(test.memory, test.allocated)
 		rule.Timed(test.timed)
-		if got := rule.Fits(test.pause, LeftForPause(fleet.Policy{MaxSilence: test.most}, 0, test.warmUp)); got != test.want {
+		if got := rule.Fits(test.pause, LeftForPause(fleet.Policy{MaxSilence: test.most, CheckSilence: time.Hour}, 0, test.warmUp)); got != test.want {
 			t.Errorf("%s: %v, want %v", test.story, got, test.want)
+		}
+		usual := rule.Fits(test.pause, LeftForPause(fleet.DefaultPolicy, 0, test.warmUp))
+		if generous := rule.Fits(test.pause, LeftForPause(fleet.Policy{MaxSilence: time.Hour}, 0, test.warmUp)); generous != usual || test.most == 50*ms && usual != test.want {
+			t.Errorf("%s, without a check_silence: %v by default, and %v with a generous max_silence", test.story, usual, generous)
 		}
 	}
 }

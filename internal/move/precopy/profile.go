@@ -16,6 +16,7 @@ import (
 type Profile struct {
 	Memory  fleet.Bytes
 	NonZero fleet.Bytes
+	OnDisk  fleet.Bytes // the part of NonZero that probably holds blocks of the VM's disks
 
 	// Curve is the working-set curve, by rising Within. One rate would not do:
 	// 300MB/s into a few hot pages costs a move nothing, and 300MB/s spread
@@ -35,8 +36,8 @@ type Profile struct {
 	// zero if that was not seen.
 	Changed float64
 
-	// Channels is how many threads its host would scan it with, or zero if unknown.
-	Channels int
+	// Its host would copy it with Channels threads, and scan it in the pause with as many or with Scanners. Each is zero if unknown.
+	Channels, Scanners int
 
 	// Devices is what saving and loading its device state adds to a pause.
 	Devices time.Duration

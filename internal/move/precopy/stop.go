@@ -18,8 +18,11 @@ func Overdue(policy fleet.Policy) time.Duration { return scale(policy.MaxSilence
 // LeftForPause is the policy that is left for a pause, when the VM's frames or disk requests have been held for
 // some time already, and its warm-up is still to come. A keeper refuses the pause if the hold was over half of max_silence.
 func LeftForPause(policy fleet.Policy, held, warmUp time.Duration) fleet.Policy {
-	left := policy.MaxSilence - min(held, policy.MaxSilence/2)
-	policy.MaxSilence = min(left, scale(max(left-warmUp, 0), 1/pauseShare)) // a pause that is called off has no warm-up
+	leftOf := func(silence time.Duration) time.Duration {
+		left := silence - min(held, silence/2)
+		return min(left, scale(max(left-warmUp, 0), 1/pauseShare)) // a pause that is called off has no warm-up
+	}
+	policy.MaxSilence, policy.CheckSilence = leftOf(policy.MaxSilence), max(leftOf(policy.SilenceForCheck()), 1) // zero is the default
 	return policy
 }
 

@@ -26,6 +26,9 @@ type Governor struct {
 type Sample struct {
 	At            time.Duration
 	Dirtied, Sent fleet.Bytes
+
+	// Faults is the share of the last second that the VM has lost to tracking, and that stalls cannot have.
+	Faults float64
 }
 
 // NewGovernor returns a governor that starts from the slowdown that the move's
@@ -40,13 +43,14 @@ func NewGovernor(policy fleet.Policy, planned float64) *Governor {
 // Steer takes a sample every 10ms or so, and returns the share of time to stall
 // the VM for.
 func (g *Governor) Steer(s Sample) float64 {
+	left := max(g.allowed-s.Faults, 0)
 	if g.last.At == 0 {
 		g.last = s
-		return g.planned
+		return min(g.planned, left)
 	}
 	g.measure(s)
 	g.run = min(max(g.towards(throttleTo*g.copying), 1-g.allowed), 1-g.planned)
-	return 1 - g.run
+	return min(1-g.run, left)
 }
 
 func (g *Governor) measure(s Sample) {

@@ -33,6 +33,9 @@ type Source struct {
 
 	// NoteOwnStop is called once the stream shows that the migration has stopped the guest, before it may complete.
 	NoteOwnStop func() error
+
+	// Stopped is as in a StopWitness.
+	Stopped string
 }
 
 // A Destination is what the destination's QEMU has been given. It outlasts the source's migrations.
@@ -88,6 +91,7 @@ type Relay struct {
 	untaken map[int]uint64 // their hashes
 	paused  bool           // QEMU has begun its last section
 	logged  bool           // and has ended it
+	saved   []byte         // the start of the device state, and at first only room for that
 	devices []byte
 	err     error
 }
@@ -101,6 +105,9 @@ type blockState struct {
 // New returns a relay that has read nothing yet.
 func New(source Source, to *Destination) *Relay {
 	r := &Relay{source: source, destination: to, untaken: map[int]uint64{}, firstPass: true, inFirstPhase: true}
+	r.saved = make([]byte, usualDevices)
+	clear(r.saved[:usualDevices/2]) // its page faults must not come in the pause
+	r.saved = r.saved[:0]
 	r.changed, r.parser = sync.NewCond(&r.mu), newParser(readerFunc(r.read))
 	return r
 }
@@ -158,13 +165,20 @@ func (r *Relay) run() {
 			empty = false
 			r.notePage(block, index, data)
 		})
+		if !r.paused {
+			p.readFooter()
+		}
 		if p.err == nil && (r.paused || empty && !r.inFirstPhase) {
 			r.endPass()
 		}
 	}
 	r.logged = r.parser.err == nil
 	r.changed.Broadcast()
-	devices := r.parser.readDevices()
+	r.parser.readFooter() // which QEMU sends only with its first devices
+	devices := r.parser.readDevices(r.saved, func(sure []byte) {
+		r.saved = sure
+		r.changed.Broadcast()
+	})
 	if r.err = cmp.Or(r.err, r.parser.err); r.err == nil {
 		r.err = r.complete(devices)
 	}
@@ -175,7 +189,7 @@ func (r *Relay) run() {
 // migration has succeeded. Call it only with the whole device state, because QEMU closes its stream
 // when it is told.
 func (r *Relay) complete(devices []byte) error {
-	var witness StopWitness
+	witness := StopWitness{Stopped: r.source.Stopped}
 	witness.See(devices)
 	if err := witness.Vouch(r.source.NoteOwnStop); err != nil || !r.parser.returnPath {
 		return err
@@ -435,6 +449,17 @@ func (r *Relay) Devices() ([]byte, error) {
 	defer r.mu.Unlock()
 	err := r.await(func() bool { return r.devices != nil })
 	return r.devices, err
+}
+
+// DevicesSoFar waits until QEMU has saved at least so much of the device state, and returns all that it has.
+// No QEMU can finish its load with that alone. It returns nil once Devices need not wait.
+func (r *Relay) DevicesSoFar(least int) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.await(func() bool { return r.devices != nil || len(r.saved) >= least }) != nil || r.devices != nil {
+		return nil
+	}
+	return r.saved
 }
 
 // Take returns the pages of the guest's memory that the stream has named since the last call, in order. It

@@ -9,9 +9,11 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -197,6 +199,7 @@ func TestTheDestinationGetsEveryWriteAndQEMUPausesOnlyWhenAllowed(t *testing.T) 
 						t.Fatal("a page of the guest's memory is in the destination's stream")
 					}
 				})
+				loader.readFooter()
 			}
 			if !errors.Is(loader.err, io.EOF) || !slices.EqualFunc(held, q.pages, bytes.Equal) {
 				t.Error("the memories differ, and the destination's stream ends with", loader.err)
@@ -275,7 +278,7 @@ func TestAGuestThatIsStoppedWithoutLeaveIsNotTakenForPaused(t *testing.T) {
 }
 
 func TestAMigrationCompletesOnlyIfItHasStoppedTheGuestItself(t *testing.T) {
-	const running, paused = runStateSection + wasRunning, runStateSection + "\x07paused\x00\x00"
+	const running, paused = runStateSection + "\x08running\x00\x00\x00", runStateSection + "\x07paused\x00\x00\x00\x00"
 	for sections, own := range map[string]bool{running: true, paused + running: true, paused: false, running + paused: false} {
 		whole := smallStream("\x08"+openReturnPath, nil)
 		whole = slices.Insert(whole, len(whole)-len(streamsEnd), []byte(sections)...)
@@ -297,6 +300,10 @@ func TestAMigrationCompletesOnlyIfItHasStoppedTheGuestItself(t *testing.T) {
 			if err := witness.Vouch(source.NoteOwnStop); (err == nil) != own {
 				t.Errorf("%q in parts of %d bytes gave %v", sections, size, err)
 			}
+		}
+		ofPaused := StopWitness{Stopped: "paused"}
+		if ofPaused.See(whole); (ofPaused.Vouch(source.NoteOwnStop) == nil) == own {
+			t.Errorf("a guest that moves paused is misjudged after %q", sections)
 		}
 	}
 }
@@ -325,6 +332,19 @@ func FuzzStream(f *testing.F) {
 		for must.Do(t, loader.readPreamble()); loader.in.Buffered() > 0; must.Do(t, loader.err) {
 			loader.beginSection()
 			loader.readRecords(func(int, int, []byte) {})
+			loader.readFooter()
 		}
 	})
+}
+
+// A guest can put the start of a description into a device's state. That only holds the rest back.
+func TestNoPartThatGoesAheadEndsTheDeviceState(t *testing.T) {
+	const description = descriptionKind + "\x00\x00\x01\x00" + descriptionBegins
+	for _, devices := range []string{`a {"b" device`, "an imitation" + description + "and more"} {
+		var shown []byte
+		state := newParser(iotest.OneByteReader(strings.NewReader(devices+descriptionKind+"\x00\x00\x00\x04"+`{"a}`))).readDevices(nil, func(sure []byte) { shown = bytes.Clone(sure) })
+		if want, _, _ := strings.Cut(devices, description); string(shown) != want || !bytes.HasPrefix(state, shown) {
+			t.Errorf("%q went ahead of %q", shown, state)
+		}
+	}
 }

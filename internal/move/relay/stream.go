@@ -214,6 +214,7 @@ func (p *parser) readPreamble() error {
 		p.Blocks, left = append(p.Blocks, Block{name, fleet.Bytes(size)}), left-size
 	}
 	p.readRecords(func(int, int, []byte) { p.unknown("a page in the list of blocks") })
+	p.readFooter()
 	return p.err
 }
 
@@ -234,7 +235,7 @@ func (p *parser) beginSection() (last bool) {
 	return false
 }
 
-// readRecords passes on each page up to the section's end. Its data is nil if it is all zeros.
+// readRecords passes on each page up to the section's footer. Its data is nil if it is all zeros.
 func (p *parser) readRecords(each func(block, index int, data []byte)) {
 	for word := p.uint64(); word != recordEnd && p.err == nil; word = p.uint64() {
 		kind, index := word%page&^sameBlock, word/page
@@ -257,19 +258,25 @@ func (p *parser) readRecords(each func(block, index int, data []byte)) {
 			each(p.block, int(index), data)
 		}
 	}
+}
+
+func (p *parser) readFooter() {
 	if p.byte() != kindFooter || p.uint32() != p.Section {
 		p.unknown("a section without its footer")
 	}
 }
 
-// readDevices returns the device state, which is the rest of the destination's stream.
+// readDevices returns the device state, which is the rest of the destination's stream. It reads into
+// buffer, and meanwhile shows how much is sure to come before the state's end.
 //
 // QEMU keeps its stream open until it is answered, so only the JSON description marks the end. A
 // guest could imitate a description inside a device's state. The truncated state would then lack
 // its footer, and no QEMU would load it.
-func (p *parser) readDevices() []byte {
-	state := append(make([]byte, 0, usualDevices), p.commands...)
+func (p *parser) readDevices(buffer []byte, show func(sure []byte)) []byte {
+	state, sure := append(buffer, p.commands...), 0
 	for p.err == nil {
+		sure += beforeDescription(state[sure:])
+		show(state[:sure])
 		state = slices.Grow(state, readSize)
 		n, err := p.in.Read(state[len(state):cap(state)])
 		state = state[:len(state)+n]
@@ -297,4 +304,19 @@ func findDescription(state []byte) int {
 		}
 	}
 	return -1
+}
+
+// beforeDescription returns how much of state lies before anything that is, or could become, a description.
+func beforeDescription(state []byte) int {
+	const header = len(descriptionKind) + 4 + len(descriptionBegins)
+	for at := 0; ; at++ {
+		found := bytes.Index(state[at:], []byte(descriptionBegins))
+		if found < 0 {
+			return max(len(state)-header, 0)
+		}
+		at += found
+		if start := at + len(descriptionBegins) - header; start >= 0 && bytes.HasPrefix(state[start:], []byte(descriptionKind)) {
+			return start
+		}
+	}
 }

@@ -18,7 +18,7 @@ const (
 	readSize = 256 << 10
 
 	// usualDevices spares a pause the growing of its buffer. A q35 machine has about 400 kB.
-	usualDevices = 2 << 20
+	usualDevices = 1 << 20
 
 	// takenAtOnce is how many pages of QEMU's first pass make one pass of Ferry's engine. Each of
 	// the engine's passes costs a round trip.

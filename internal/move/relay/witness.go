@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 )
 
@@ -12,8 +13,8 @@ const (
 	// The device state has a section with the run state that the guest had just before the pause.
 	// runStateSection is its name, instance and version, and all but the last byte of a length.
 	runStateSection = "\x0bglobalstate\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00"
-	wasRunning      = "\x08running\x00"
-	runStateSize    = len(runStateSection) + len(wasRunning)
+	longestRunState = len("\x0aprelaunch\x00")
+	runStateSize    = len(runStateSection) + longestRunState
 )
 
 // A StopWitness tells from a migration's stream whether the migration itself has stopped the guest.
@@ -24,6 +25,9 @@ const (
 // its own stop, and leaves any other stop alone. Ferry and libvirt therefore need to resume a guest
 // only if its migration has completed. See journal/bugs/bug-270-a-suspend-just-before-the-pause.md.
 type StopWitness struct {
+	// Stopped is QEMU's word for a guest that moves while it is paused. The migration must then find it so.
+	Stopped string
+
 	tail          []byte // the end of what it has seen
 	stoppedBefore bool
 }
@@ -42,10 +46,11 @@ func (w *StopWitness) See(part []byte) {
 func (w *StopWitness) look(part []byte) {
 	for {
 		_, rest, found := bytes.Cut(part, []byte(runStateSection))
-		if !found || len(rest) < len(wasRunning) {
+		if !found || len(rest) < longestRunState {
 			return
 		}
-		w.stoppedBefore, part = !bytes.HasPrefix(rest, []byte(wasRunning)), rest
+		expected := cmp.Or(w.Stopped, "running") + "\x00"
+		w.stoppedBefore, part = int(rest[0]) != len(expected) || !bytes.HasPrefix(rest[1:], []byte(expected)), rest
 	}
 }
 

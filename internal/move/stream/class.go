@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/retransmit"
 )
 
 // A Class is a DSCP mark, as a TOS byte. Switches that honour the marks let
@@ -21,29 +22,30 @@ const (
 
 // Tune readies a channel to carry pages of a class at up to the given rate. Call it
 // when nothing is in flight, or later packets overtake earlier ones. Only speed
-// depends on it, so it ignores options that the kernel refuses: the retransmission
-// timeout needs Linux 6.15.
+// depends on it, so it ignores options that the kernel refuses.
 func (c *Conn) Tune(class Class, rate fleet.Rate) {
 	c.window = window{path: rate, slack: bulkSlack, target: bulkQueueTarget}
 	timeout := bulkRetransmitTimeout
 	if class == Hot {
 		c.window = window{path: rate, slack: hotSlack, target: hotQueueTarget}
-		timeout = hotRetransmitTimeout
+		timeout = HotRetransmitTimeout
 	}
 	c.sizedAt = time.Time{}
 	c.mark(class)
-	c.control(func(fd int) {
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
-	})
+	c.retransmitAfter(timeout)
+}
+
+func (c *Conn) retransmitAfter(timeout time.Duration) {
+	c.set(retransmitOption, func(fd int) { _ = retransmit.After(fd, timeout) })
 }
 
 func (c *Conn) mark(class Class) {
-	c.control(func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class)) })
+	c.set(markOption, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class)) })
 }
 
 // LimitUnread keeps a receiver that is slower than its link from collecting more than that. Only speed depends on it.
 func (c *Conn) LimitUnread(size fleet.Bytes) {
-	c.control(func(fd int) {
+	c.set(receiveBufferOption, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, int(size)) // without CAP_NET_ADMIN, the kernel goes on choosing
 	})
 }
@@ -51,7 +53,7 @@ func (c *Conn) LimitUnread(size fleet.Bytes) {
 // outlastCuts leaves it to the link's heartbeats to say when the other host is gone.
 // The first option needs Linux 6.15; without it a connection only recovers later.
 func (c *Conn) outlastCuts() {
-	c.control(func(fd int) {
+	c.set(patienceOption, func(fd int) {
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestRetransmitTimeout.Milliseconds()))
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(2*patientTimeout.Milliseconds()))
 	})
@@ -82,33 +84,35 @@ func (c *Conn) adjustWindow() fleet.Bytes {
 		return c.sendBuffer
 	}
 	c.sizedAt = now
-	c.control(func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil {
-			return
-		}
-		base := knownRoundTrips.shortest(c.Peer(), roundTrip{time.Duration(info.Min_rtt) * time.Microsecond, now})
-		share := fleet.Rate(c.share.Load())
-		size := c.window.size(share, base, time.Duration(info.Rtt)*time.Microsecond)
-		if size == c.sendBuffer {
-			return
-		}
+	info := c.info()
+	if info.State == 0 {
+		return c.sendBuffer
+	}
+	base := knownRoundTrips.shortest(c.Peer(), roundTrip{time.Duration(info.Min_rtt) * time.Microsecond, now})
+	size := c.window.size(fleet.Rate(c.share.Load()), base, time.Duration(info.Rtt)*time.Microsecond)
+	if size == c.sendBuffer {
+		return size
+	}
+	c.set(sendBufferOption, func(fd int) {
 		// The kernel doubles the figure. The second option is capped by net.core.wmem_max,
 		// which is usually 208KiB, and the first needs CAP_NET_ADMIN.
 		if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, int(size/2)) != nil {
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(size/2))
 		}
-		c.sendBuffer = size
 	})
-	return c.sendBuffer
+	c.sendBuffer = size
+	return size
+}
+
+// set changes an option of the connection's socket, and of any that replaces it.
+func (c *Conn) set(o option, apply func(fd int)) {
+	if c.flow != nil {
+		c.flow.set(o, apply)
+	}
 }
 
 func (c *Conn) control(f func(fd int)) {
-	socket, ok := c.socket.Conn.(syscall.Conn)
-	if !ok {
-		return
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) { f(int(fd)) })
+	if c.flow != nil {
+		c.flow.current().control(f)
 	}
 }

@@ -81,6 +81,9 @@ type Message struct {
 	// if the check failed.
 	Disk *DiskCheck `json:"disk,omitzero"`
 
+	// RunningFor, with Resumed, is for how long the guest has run already. A domain runs before libvirt says so.
+	RunningFor time.Duration `json:"running_for,omitzero"`
+
 	// With Paused:
 	Passes  int       `json:"passes,omitzero"` // how many the channels have carried
 	Digest  uint64    `json:"digest,omitzero"`
@@ -89,6 +92,11 @@ type Message struct {
 
 	// Streamed, with Paused, is how much of a domain's stream precedes its device state.
 	Streamed fleet.Bytes `json:"streamed,omitzero"`
+
+	// DevicesAhead means that the fields of Paused are set, with a part of the device state. Paused brings the rest.
+	// DevicesAt is how much of that state earlier messages have carried.
+	DevicesAhead bool `json:"devices_ahead,omitzero"`
+	DevicesAt    int  `json:"devices_at,omitzero"`
 }
 
 // A frame is a message as it travels. Its times are by its sender's clock, from when that made
@@ -254,7 +262,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 		case err != nil:
 			return err
 		case m.DevicesFollow:
-			if c.room == nil && c.takesDevices.Load() {
+			if cap(c.room) < hypervisor.UsualStateSize && c.takesDevices.Load() {
 				c.room = hypervisor.NewStateBuffer()
 			}
 			continue
@@ -271,7 +279,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 				l.Frames <- fleet.Frames{Dropped: min(m.Frames.Dropped, math.MaxUint32), LongestWait: min(m.Frames.LongestWait, time.Hour)}
 			}
 			continue
-		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && !m.MissedWrite && !m.LoadFailure && m.Disk == nil && m.Word == "" && m.Reason == "":
+		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && !m.DevicesAhead && !m.MissedWrite && !m.LoadFailure && m.Disk == nil && m.Word == "" && m.Reason == "":
 			continue
 		case m.Word != "" && m.Word == latest.Word && m.Pause == latest.Pause && len(in) > 0:
 			// The same word is still waiting to be read. Repeats could fill the queue, and
@@ -350,9 +358,10 @@ func readFrame(r io.Reader, v any, takesRaw func() bool) (raw []byte, err error)
 	}
 	var frame []byte
 	if c, isConn := r.(*Conn); isConn && rawLen > 0 {
-		frame, c.room = c.room, nil
+		frame = slices.Grow(c.room, int(textLen+rawLen))
+		c.room = frame[textLen+rawLen : textLen+rawLen] // for the state's next part
 	}
-	frame = slices.Grow(frame, int(textLen+rawLen))[:textLen+rawLen]
+	frame = slices.Grow(frame, int(textLen+rawLen))[: textLen+rawLen : textLen+rawLen]
 	if _, err := io.ReadFull(r, frame); err != nil {
 		return nil, err
 	}

@@ -26,23 +26,29 @@ type pageSocket struct {
 	gathers     bool // the kernel wakes the reader only once gatheredBytes have arrived
 }
 
-// forPages returns a pageSocket, unless the connection is not the kernel's.
-func forPages(conn net.Conn) net.Conn {
+// forPages returns nil if the connection is not the kernel's.
+func forPages(conn net.Conn) *pageSocket {
 	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			return &pageSocket{TCPConn: tcp, raw: raw}
 		}
 	}
-	return conn
+	return nil
 }
+
+// control does nothing once the socket is closed.
+func (s *pageSocket) control(f func(fd int)) { _ = s.raw.Control(func(fd uintptr) { f(int(fd)) }) }
 
 // ExpectBulk says whether the reader would rather wake seldom than get each byte at once. If so, a
 // byte may wait for up to gatherTime, and the connection must have no deadline.
 func (c *Conn) ExpectBulk(expects bool) {
-	if s, ok := c.socket.Conn.(*pageSocket); ok {
-		if s.expectsBulk = expects; !expects {
-			s.gather(false)
-		}
+	if c.flow == nil {
+		return
+	}
+	c.flow.use.RLock()
+	defer c.flow.use.RUnlock()
+	if c.flow.socket.expectsBulk = expects; !expects {
+		c.flow.socket.gather(false)
 	}
 }
 
@@ -54,8 +60,7 @@ func (s *pageSocket) gather(on bool) {
 	if s.gathers = on; on {
 		least = gatheredBytes
 	}
-	// This fails only once the socket is closed.
-	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, least) })
+	s.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, least) })
 }
 
 func (s *pageSocket) Read(into []byte) (int, error) {

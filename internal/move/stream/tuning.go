@@ -58,7 +58,7 @@ const (
 	// Switches hold the first pass back on purpose, so it must not retransmit what is
 	// only queued. Inside a pause, a lost packet cannot wait for the usual 200ms.
 	bulkRetransmitTimeout = 200 * time.Millisecond
-	hotRetransmitTimeout  = 8 * time.Millisecond
+	HotRetransmitTimeout  = 8 * time.Millisecond
 
 	// resizeWindowEvery is about one round trip of a path with a queue. Resizing before each write
 	// would take 4% of a source's time.
@@ -71,6 +71,31 @@ const (
 
 	// readBufferSize saves a system call for seven of every eight TLS records.
 	readBufferSize = 128 << 10
+)
+
+// Dead paths. See journal/dead-flows.md.
+const (
+	// connectEvery is how long a connection may take before one from another port is tried beside it.
+	connectEvery = 200 * time.Millisecond
+
+	// Each connection is looked at every watchFlowEvery, and TCP probes an idle one every keepAliveInterval.
+	watchFlowEvery    = 200 * time.Millisecond
+	keepAliveInterval = time.Second
+
+	// A connection is dialled again once nothing has been answered for so long. A link must be back within
+	// heartbeatTimeout. A channel waits longer, since switches hold its first pass back on purpose.
+	deadLinkAfter    = 150 * time.Millisecond
+	deadChannelAfter = 550 * time.Millisecond
+
+	// That wait doubles with each replacement, up to longestRedialPatience.
+	longestRedialPatience = 8 * time.Second
+
+	// These keep a host from filling another's memory or descriptors by dialling again and again.
+	maxUnread = 16 << 20
+	maxOffers = 8
+
+	// retiredSocketLifetime is longer than the other host takes to leave a connection too.
+	retiredSocketLifetime = 5 * time.Second
 )
 
 // Probes. See journal/sick-hosts.md.

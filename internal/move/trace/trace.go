@@ -90,7 +90,8 @@ type Report struct {
 	CalledOff Pause         `json:"called_off,omitzero"` // the longest of those
 	Throttle  float64       `json:"throttle,omitzero"`   // the largest share of time that the VM was stalled
 
-	CPU CPU `json:"cpu,omitzero"`
+	CPU  CPU  `json:"cpu,omitzero"`
+	Fill Fill `json:"fill,omitzero"`
 
 	// Frames is of the ports on both hosts. It is nil if the source's agent did not follow the whole
 	// move, or if the source dropped no frame and the destination gave no count.
@@ -171,12 +172,22 @@ type Round struct {
 	Took time.Duration `json:"took"`
 }
 
+// A Fill is what a destination has read from the VM's disks, so that it need not be sent.
+type Fill struct {
+	Read  fleet.Bytes `json:"read"`
+	Saved fleet.Bytes `json:"saved"` // the memory that those reads got right; it counts as sent
+
+	// How long the median read took, and the slowest of a hundred.
+	Latency    time.Duration `json:"latency"`
+	LatencyP99 time.Duration `json:"latency_p99"`
+}
+
 // A Pause is the time for which a VM was stopped, split into its parts.
 type Pause struct {
 	Stop   time.Duration `json:"stop"`   // until the VM stood still
 	Pages  time.Duration `json:"pages"`  // finding and sending the last pages and device state
 	Commit time.Duration `json:"commit"` // their check, letting go, and the destination's commit
-	Total  time.Duration `json:"total"`  // until the source heard that the VM ran again
+	Total  time.Duration `json:"total"`  // until the VM ran again, and a message had come to say so
 	Sent   fleet.Bytes   `json:"sent"`
 
 	// Unsent is the memory that a domain's QEMU named for the last pass, and that only the check after that pass sent.

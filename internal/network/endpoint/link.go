@@ -123,6 +123,11 @@ func (l *link) serve(s *session.Session) error {
 	l.unsent = maps.Clone(l.own)
 	l.mu.Unlock()
 
+	select {
+	case <-l.synced:
+		s.ExpectRepair()
+	default:
+	}
 	l.hostList = location.HostList{}
 	l.rightList = location.RightList{}
 	l.rightChanges = location.RightChanges{}

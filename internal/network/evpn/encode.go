@@ -45,13 +45,29 @@ const (
 	listSize = 100 * ipv4Size
 )
 
+// A Sender is what a route's attributes say of who sends it.
+type Sender struct {
+	Cluster netip.Addr // a reflector's id; zero for a host that advertises its own routes
+	AS      uint32
+}
+
+// appendTarget appends the route target that speakers derive from their AS and a VNI. As FRR does,
+// it takes the low 16 bits of a longer AS.
+func (s Sender) appendTarget(b []byte, vni uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(b, communityTarget...), uint16(s.AS)), vni)
+}
+
+// AppendRoutes is Sender.AppendRoutes between Ferry's own nodes.
+func AppendRoutes(b []byte, routes []location.Route, cluster netip.Addr) []byte {
+	return Sender{cluster, AS}.AppendRoutes(b, routes)
+}
+
 // AppendRoutes appends UPDATEs for routes, which it sorts so that those with one
-// host, tenant and sequence can share a message. A reflector gives its cluster
-// id; a host that advertises its own routes gives the zero Addr.
+// host, tenant and sequence can share a message.
 //
 // A tombstone goes as a withdrawal that carries the MAC Mobility community,
 // which only Ferry understands.
-func AppendRoutes(b []byte, routes []location.Route, cluster netip.Addr) []byte {
+func (s Sender) AppendRoutes(b []byte, routes []location.Route) []byte {
 	slices.SortFunc(routes, compareAttributes)
 	for len(routes) > 0 {
 		n := 1
@@ -59,7 +75,7 @@ func AppendRoutes(b []byte, routes []location.Route, cluster netip.Addr) []byte 
 			n++
 		}
 		n = fitting(routes[:n])
-		b = appendUpdate(b, func(b []byte) []byte { return appendAttributes(b, routes[:n], cluster) })
+		b = appendUpdate(b, func(b []byte) []byte { return s.appendAttributes(b, routes[:n]) })
 		routes = routes[n:]
 	}
 	return b
@@ -110,7 +126,7 @@ func appendUpdate(b []byte, attributes func([]byte) []byte) []byte {
 	return b
 }
 
-func appendAttributes(b []byte, routes []location.Route, cluster netip.Addr) []byte {
+func (s Sender) appendAttributes(b []byte, routes []location.Route) []byte {
 	shared := routes[0]
 	b = append(b, flagTransitive, attrOrigin, 1, 0)
 	b = append(b, flagTransitive, attrASPath, 0)
@@ -119,14 +135,14 @@ func appendAttributes(b []byte, routes []location.Route, cluster netip.Addr) []b
 		b = appendRouteList(b, attrUnreach, nil, routes)
 	} else {
 		host := shared.Host.As4()
-		if cluster.IsValid() {
+		if s.Cluster.IsValid() {
 			b = append(append(b, flagOptional, attrOriginatorID, 4), host[:]...)
-			b = append(append(b, flagOptional, attrClusterList, 4), cluster.AsSlice()...)
+			b = append(append(b, flagOptional, attrClusterList, 4), s.Cluster.AsSlice()...)
 		}
 		b = appendRouteList(b, attrReach, []byte{4, host[0], host[1], host[2], host[3], 0}, routes)
 	}
 	b = append(b, flagOptional|flagTransitive, attrCommunities, 3*8)
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(b, communityTarget...), AS), shared.VNI)
+	b = s.appendTarget(b, shared.VNI)
 	b = append(b, communityVXLAN...)
 	return binary.BigEndian.AppendUint32(append(b, communityMobility+"\x00\x00"...), shared.Sequence)
 }

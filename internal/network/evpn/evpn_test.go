@@ -228,7 +228,7 @@ func FuzzStream(f *testing.F) {
 }
 
 func TestOpen(t *testing.T) {
-	for _, want := range []Speaker{{cluster, time.Minute, false, false}, {cluster, 9 * time.Second, true, true}} {
+	for _, want := range []Speaker{{cluster, time.Minute, false, false, 4200000001}, {cluster, 9 * time.Second, true, true, AS}} {
 		open, _ := AppendOpen(nil, want)
 		if got, err := DecodeOpen(open[HeaderSize:]); got != want || err != nil {
 			t.Errorf("%v came back as %v, %v", want, got, err)
@@ -236,7 +236,7 @@ func TestOpen(t *testing.T) {
 	}
 	evpn := []bgp.OptionParameterInterface{bgp.NewOptionParameterCapability([]bgp.ParameterCapabilityInterface{bgp.NewCapMultiProtocol(bgp.RF_EVPN)})}
 	for cure, open := range map[string]bgp.BGPOpen{
-		"put it in AS 64512":     {Version: 4, MyAS: 1, HoldTime: 9, ID: cluster, OptParams: evpn},
+		"put it in another":      {Version: 4, MyAS: 0, HoldTime: 9, ID: cluster, OptParams: evpn},
 		"give it 3s or more":     {Version: 4, MyAS: AS, HoldTime: 0, ID: cluster, OptParams: evpn},
 		"activate its l2vpn evp": {Version: 4, MyAS: AS, HoldTime: 9, ID: cluster},
 	} {

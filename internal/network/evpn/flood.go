@@ -28,10 +28,10 @@ func (r FloodRoute) Compare(other FloodRoute) int {
 	return cmp.Or(cmp.Compare(r.VNI, other.VNI), r.Host.Compare(other.Host))
 }
 
-// AppendFloodRoutes appends an UPDATE for each route, as the reflector with that cluster id sends it.
-func AppendFloodRoutes(b []byte, routes []FloodRoute, cluster netip.Addr) []byte {
+// AppendFloodRoutes appends an UPDATE for each route.
+func (s Sender) AppendFloodRoutes(b []byte, routes []FloodRoute) []byte {
 	for _, r := range routes {
-		b = appendUpdate(b, func(b []byte) []byte { return appendFloodAttributes(b, r, cluster) })
+		b = appendUpdate(b, func(b []byte) []byte { return s.appendFloodAttributes(b, r) })
 	}
 	return b
 }
@@ -44,18 +44,18 @@ func AppendFloodWithdrawals(b []byte, routes []FloodRoute) []byte {
 	return b
 }
 
-func appendFloodAttributes(b []byte, r FloodRoute, cluster netip.Addr) []byte {
+func (s Sender) appendFloodAttributes(b []byte, r FloodRoute) []byte {
 	host := r.Host.AsSlice()
 	b = append(b, flagTransitive, attrOrigin, 1, 0)
 	b = append(b, flagTransitive, attrASPath, 0)
 	b = append(b, flagTransitive, attrLocalPref, 4, 0, 0, 0, 100)
-	if cluster.IsValid() {
+	if s.Cluster.IsValid() {
 		b = append(append(b, flagOptional, attrOriginatorID, 4), host...)
-		b = append(append(b, flagOptional, attrClusterList, 4), cluster.AsSlice()...)
+		b = append(append(b, flagOptional, attrClusterList, 4), s.Cluster.AsSlice()...)
 	}
 	b = appendFloodList(b, attrReach, slices.Concat([]byte{4}, host, []byte{0}), r)
 	b = append(b, flagOptional|flagTransitive, attrCommunities, 2*8)
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(b, communityTarget...), AS), r.VNI)
+	b = s.appendTarget(b, r.VNI)
 	b = append(b, communityVXLAN...)
 	b = append(b, flagOptional|flagTransitive, attrPMSITunnel, 2+labelSize+4, 0, ingressReplication)
 	return append(append(b, byte(r.VNI>>16), byte(r.VNI>>8), byte(r.VNI)), host...)

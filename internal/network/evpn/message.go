@@ -8,6 +8,7 @@
 package evpn
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +19,8 @@ import (
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 )
 
-// AS is the autonomous system of a Ferry fabric, all of whose BGP is internal.
+// AS is the autonomous system of Ferry's own nodes. All BGP is internal, so towards a third party
+// a reflector is in that party's AS.
 const AS = 64512
 
 // Port is where BGP is spoken without TLS.
@@ -39,6 +41,7 @@ const (
 	Update       Type = bgp.BGP_MSG_UPDATE
 	Notification Type = bgp.BGP_MSG_NOTIFICATION
 	Keepalive    Type = bgp.BGP_MSG_KEEPALIVE
+	RouteRefresh Type = bgp.BGP_MSG_ROUTE_REFRESH
 )
 
 // A Message is one BGP message without its header.
@@ -100,6 +103,8 @@ type Speaker struct {
 	// Standby means that an endpoint counts on another reflector for the first
 	// copy of each route, so this one should serve others before it.
 	Standby bool
+
+	AS uint32 // AppendOpen takes zero for the constant AS
 }
 
 // ferryCapability is from the range that RFC 8810 sets aside for experiments.
@@ -112,9 +117,11 @@ const (
 
 // AppendOpen appends the OPEN of s.
 func AppendOpen(b []byte, s Speaker) ([]byte, error) {
+	as := cmp.Or(s.AS, AS)
 	capabilities := []bgp.ParameterCapabilityInterface{
 		bgp.NewCapMultiProtocol(bgp.RF_EVPN),
-		bgp.NewCapFourOctetASNumber(AS),
+		bgp.NewCapFourOctetASNumber(as),
+		bgp.NewCapRouteRefresh(),
 		bgp.NewCapGracefulRestart(false, false, 0, nil), // with no families, it only asks for End-of-RIB
 	}
 	if s.Ferry {
@@ -125,7 +132,10 @@ func AppendOpen(b []byte, s Speaker) ([]byte, error) {
 		capabilities = append(capabilities, bgp.NewCapUnknown(ferryCapability, value))
 	}
 	hold := uint16(min(s.Hold/time.Second, math.MaxUint16))
-	open, err := bgp.NewBGPOpenMessage(AS, hold, s.ID, []bgp.OptionParameterInterface{bgp.NewOptionParameterCapability(capabilities)})
+	if as > math.MaxUint16 {
+		as = bgp.AS_TRANS
+	}
+	open, err := bgp.NewBGPOpenMessage(uint16(as), hold, s.ID, []bgp.OptionParameterInterface{bgp.NewOptionParameterCapability(capabilities)})
 	if err != nil {
 		return nil, fmt.Errorf("use %s as a BGP identifier: %w", s.ID, err)
 	}
@@ -142,12 +152,14 @@ func DecodeOpen(body []byte) (Speaker, error) {
 	if err := open.DecodeFromBytes(body); err != nil {
 		return refuse(0, "%v", err)
 	}
-	s := Speaker{ID: open.ID, Hold: time.Duration(open.HoldTime) * time.Second}
+	s := Speaker{ID: open.ID, Hold: time.Duration(open.HoldTime) * time.Second, AS: uint32(open.MyAS)}
 	speaksEVPN := false
 	for _, capability := range capabilitiesOf(&open) {
 		switch c := capability.(type) {
 		case *bgp.CapMultiProtocol:
 			speaksEVPN = speaksEVPN || c.CapValue == bgp.RF_EVPN
+		case *bgp.CapFourOctetASNumber:
+			s.AS = c.CapValue
 		case *bgp.CapUnknown:
 			if n := len(ferryMagic); c.CapCode == ferryCapability && len(c.CapValue) > n && string(c.CapValue[:n]) == ferryMagic {
 				s.Ferry, s.Standby = true, c.CapValue[n] != 0
@@ -157,8 +169,8 @@ func DecodeOpen(body []byte) (Speaker, error) {
 	switch {
 	case open.Version != 4:
 		return refuse(bgp.BGP_ERROR_SUB_UNSUPPORTED_VERSION_NUMBER, "the peer speaks BGP version %d", open.Version)
-	case open.MyAS != AS:
-		return refuse(bgp.BGP_ERROR_SUB_BAD_PEER_AS, "the peer is in AS %d; put it in AS %d", open.MyAS, AS)
+	case s.AS == 0 || s.AS == bgp.AS_TRANS:
+		return refuse(bgp.BGP_ERROR_SUB_BAD_PEER_AS, "the peer is in AS %d, which is reserved; put it in another", s.AS)
 	case open.HoldTime < 3:
 		return refuse(bgp.BGP_ERROR_SUB_UNACCEPTABLE_HOLD_TIME, "the peer's hold time is %s; give it 3s or more", s.Hold)
 	case !speaksEVPN:

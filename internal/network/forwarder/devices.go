@@ -10,30 +10,12 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Everything here takes the kernel's one lock on network devices, which others
 // hold for tens of milliseconds at a time. None of it is used inside a pause.
 
 func openLinks() (*netlink.Handle, error) { return netlink.NewHandle(unix.NETLINK_ROUTE) }
-
-// openTunnel finds or makes the one VXLAN device. It has no tenant or peer of
-// its own: the programs give those frame by frame. With an index of zero, the kernel picks one.
-func openTunnel(links *netlink.Handle, index int) (netlink.Link, error) {
-	attrs := netlink.NewLinkAttrs()
-	attrs.Name, attrs.Index = tunnelName, index
-	attrs.MTU = fleet.MaxMTU // each port has its own network's
-	if err := links.LinkAdd(&netlink.Vxlan{LinkAttrs: attrs, FlowBased: true, Port: vxlanPort}); err != nil && !errors.Is(err, unix.EEXIST) {
-		return nil, fmt.Errorf("make the tunnel %s: %w", tunnelName, err)
-	}
-	tunnel, err := links.LinkByName(tunnelName)
-	if err != nil {
-		return nil, err
-	}
-	return tunnel, links.LinkSetMTU(tunnel, attrs.MTU) // an earlier version made it smaller
-}
 
 // openPacketSocket returns a socket that sends frames on any interface, and receives none.
 func openPacketSocket() (*os.File, error) {
@@ -101,6 +83,13 @@ func linkOf(links *netlink.Handle, fd int) (netlink.Link, error) {
 // It uses a tc filter, which belongs to its device. A tcx link would end with
 // the agent unless it were pinned in a file system, and then outlast the device.
 func attach(links *netlink.Handle, link netlink.Link, program *ebpf.Program) error {
+	if err := setProgram(links, link, program); err != nil {
+		return err
+	}
+	return bringUp(links, link)
+}
+
+func setProgram(links *netlink.Handle, link netlink.Link, program *ebpf.Program) error {
 	index, name := link.Attrs().Index, link.Attrs().Name
 	hook := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0)}}
 	if err := links.QdiscAdd(hook); err != nil && !errors.Is(err, unix.EEXIST) {
@@ -113,7 +102,7 @@ func attach(links *netlink.Handle, link netlink.Link, program *ebpf.Program) err
 	if err := links.FilterReplace(filter); err != nil {
 		return fmt.Errorf("attach the forwarder to %s: %w", name, err)
 	}
-	return bringUp(links, link)
+	return nil
 }
 
 func bringUp(links *netlink.Handle, link netlink.Link) error {

@@ -35,6 +35,8 @@ import (
 // At the first hook, a packet that a tunnel has just made counts as coming from the tunnel's device. What the programs
 // deliver to a port passes no hook. So the rules ask nothing of the programs, and those of an earlier agent pass
 // them too. Like the programs, they outlast the agent.
+//
+// The operator's own VXLAN may have that port instead. See strictness.
 const (
 	firewallTable    = "ferry"
 	firewallChain    = "tunnel_only"
@@ -49,15 +51,42 @@ const (
 type firewall struct {
 	socket *os.File
 	self   netip.Addr
+
+	wanted, installed strictness
 }
+
+// strictness says how much VXLAN the firewall drops.
+type strictness int
+
+const (
+	// allowAll is for a fleet in which no tenant has a network of Ferry's, and so nothing can be forged.
+	allowAll strictness = iota
+
+	// allowDevices is for a host whose own tunnel is down. Only root can make another.
+	allowDevices
+
+	allowOwnTunnel
+)
 
 func openFirewall(self netip.Addr) (*firewall, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER)
 	if err != nil {
 		return nil, fmt.Errorf("open nftables: %w", err)
 	}
-	w := &firewall{os.NewFile(uintptr(fd), "nftables"), self}
-	return w, w.install()
+	return &firewall{socket: os.NewFile(uintptr(fd), "nftables"), self: self}, nil
+}
+
+// want changes the rules at once, if they differ. After a failure, keep tries again.
+func (w *firewall) want(rules strictness) {
+	if w.wanted = rules; rules != w.installed {
+		_ = w.install()
+	}
+}
+
+func (f *Forwarder) keepFirewall() error {
+	f.mending.Lock()
+	defer f.mending.Unlock()
+	return f.firewall.keep()
 }
 
 func (w *firewall) close() {
@@ -69,7 +98,7 @@ func (w *firewall) close() {
 // keep puts the rules back if they have gone, as they do when the host's own firewall is reloaded.
 func (w *firewall) keep() error {
 	handle := attribute(unix.NFTA_RULE_HANDLE, binary.BigEndian.AppendUint64(nil, firewallHandle))
-	if w.exchange(nftMessage(unix.NFT_MSG_GETRULE, 0, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain), handle)) == nil {
+	if w.installed == w.wanted && w.exchange(nftMessage(unix.NFT_MSG_GETRULE, 0, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain), handle)) == nil {
 		return nil
 	}
 	return w.install()
@@ -78,39 +107,50 @@ func (w *firewall) keep() error {
 // install replaces the table in one step.
 func (w *firewall) install() error {
 	const udpDestination, ipSource = 2, 12
-	const metaOutputKind = 27             // NFT_META_OIFKIND
-	device := make([]byte, unix.IFNAMSIZ) // by name, or a saved copy of the rules could not be loaded at boot
+	const metaInputKind, metaOutputKind = 26, 27 // NFT_META_IIFKIND and NFT_META_OIFKIND
+	device := make([]byte, unix.IFNAMSIZ)        // by name, or a saved copy of the rules could not be loaded at boot
 	copy(device, tunnelName)
 	table := text(unix.NFTA_TABLE_NAME, firewallTable)
 	chain := func(name string, hook uint32) []byte {
 		return nftMessage(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, text(unix.NFTA_CHAIN_TABLE, firewallTable), text(unix.NFTA_CHAIN_NAME, name), text(unix.NFTA_CHAIN_TYPE, "filter"),
 			nested(unix.NFTA_CHAIN_HOOK, number(unix.NFTA_HOOK_HOOKNUM, hook), number(unix.NFTA_HOOK_PRIORITY, firewallPriority)))
 	}
-	rule := func(chain string, expressions ...[]byte) []byte {
+	rule := func(chain string, verdict uint32, expressions ...[]byte) []byte {
 		return nftMessage(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE|unix.NLM_F_APPEND, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, chain),
-			nested(unix.NFTA_RULE_EXPRESSIONS, append(expressions, expression("counter"), dropVerdict())...))
+			nested(unix.NFTA_RULE_EXPRESSIONS, append(expressions, expression("counter"), decide(verdict))...))
 	}
 	isVXLAN := slices.Concat(
 		loadMeta(unix.NFT_META_NFPROTO), compare(unix.NFT_CMP_EQ, []byte{unix.NFPROTO_IPV4}),
 		loadMeta(unix.NFT_META_L4PROTO), compare(unix.NFT_CMP_EQ, []byte{unix.IPPROTO_UDP}),
 		loadPayload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, udpDestination, 2), compare(unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, vxlanPort)),
 	)
-	forgedSource := rule(routedChain, isVXLAN, loadMeta(metaOutputKind), compare(unix.NFT_CMP_NEQ, []byte("bridge\x00")), loadWayBack(), compare(unix.NFT_CMP_EQ, make([]byte, 4)))
-	forgedTunnel := rule(firewallChain, isVXLAN,
+	forgedSource := rule(routedChain, drop, isVXLAN, loadMeta(metaOutputKind), compare(unix.NFT_CMP_NEQ, []byte("bridge\x00")), loadWayBack(), compare(unix.NFT_CMP_EQ, make([]byte, 4)))
+	forgedTunnel := rule(firewallChain, drop, isVXLAN,
 		loadPayload(unix.NFT_PAYLOAD_NETWORK_HEADER, ipSource, 4), compare(unix.NFT_CMP_EQ, w.self.AsSlice()),
 		loadMeta(unix.NFT_META_IIFNAME), compare(unix.NFT_CMP_NEQ, device),
 	)
-	intoAPort := rule(firewallChain, loadMeta(unix.NFT_META_OIFGROUP), compare(unix.NFT_CMP_EQ, binary.NativeEndian.AppendUint32(nil, portGroup)))
+	intoAPort := rule(firewallChain, drop, loadMeta(unix.NFT_META_OIFGROUP), compare(unix.NFT_CMP_EQ, binary.NativeEndian.AppendUint32(nil, portGroup)))
+	var rules []byte
+	switch w.wanted {
+	case allowAll:
+		rules = intoAPort
+	case allowDevices:
+		otherTunnel := rule(firewallChain, accept, isVXLAN, loadMeta(metaInputKind), compare(unix.NFT_CMP_EQ, []byte("vxlan\x00")))
+		rules = slices.Concat(intoAPort, otherTunnel, forgedTunnel, forgedSource)
+	case allowOwnTunnel:
+		rules = slices.Concat(forgedTunnel, intoAPort, forgedSource)
+	}
 	err := w.exchange(nftBatch(
 		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table), // so that there is one to delete
 		nftMessage(unix.NFT_MSG_DELTABLE, 0, table),
 		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table),
 		chain(firewallChain, unix.NF_INET_POST_ROUTING), chain(routedChain, unix.NF_INET_FORWARD),
-		forgedTunnel, intoAPort, forgedSource,
+		rules,
 	))
 	if err != nil {
 		return fmt.Errorf("keep other processes out of tenants' networks: %w (the kernel needs the modules nf_tables and nft_fib_inet)", err)
 	}
+	w.installed = w.wanted
 	return nil
 }
 
@@ -193,8 +233,9 @@ func compare(op uint32, value []byte) []byte {
 	return expression("cmp", number(unix.NFTA_CMP_SREG, unix.NFT_REG_1), number(unix.NFTA_CMP_OP, op), nested(unix.NFTA_CMP_DATA, attribute(unix.NFTA_DATA_VALUE, value)))
 }
 
-func dropVerdict() []byte {
-	const drop = 0 // NF_DROP
-	verdict := nested(unix.NFTA_DATA_VERDICT, number(unix.NFTA_VERDICT_CODE, drop))
+const drop, accept = 0, 1 // NF_DROP and NF_ACCEPT
+
+func decide(code uint32) []byte {
+	verdict := nested(unix.NFTA_DATA_VERDICT, number(unix.NFTA_VERDICT_CODE, code))
 	return expression("immediate", number(unix.NFTA_IMMEDIATE_DREG, unix.NFT_REG_VERDICT), nested(unix.NFTA_IMMEDIATE_DATA, verdict))
 }

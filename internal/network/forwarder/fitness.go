@@ -3,7 +3,6 @@ package forwarder
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 
@@ -22,6 +21,9 @@ type fitness struct {
 // CheckPorts fails if the host could not carry the packets of new ports, because of its MTU or its
 // tunnel. It is not for a port that exists, so that a running VM is never cut off by a check.
 func (f *Forwarder) CheckPorts(nics []fleet.NIC) (err error) {
+	if len(nics) > 0 {
+		f.needsTunnel.Store(true)
+	}
 	now := f.becomeFit()
 	for _, nic := range nics {
 		err = cmp.Or(err, now.broken, f.checkMTU(now.way, nic))
@@ -29,8 +31,15 @@ func (f *Forwarder) CheckPorts(nics []fleet.NIC) (err error) {
 	return err
 }
 
-// CheckTunnel fails if the tunnel was out of order when the host last looked, and could not be mended.
+// CheckTunnel fails if a port here lacked its tunnel when the host last looked, and that could not be mended.
 func (f *Forwarder) CheckTunnel() error {
+	for range f.connected.Range {
+		return f.lastFault()
+	}
+	return nil
+}
+
+func (f *Forwarder) lastFault() error {
 	if last := f.fitness.Load(); last != nil {
 		return last.broken
 	}
@@ -38,7 +47,7 @@ func (f *Forwarder) CheckTunnel() error {
 }
 
 // CheckTunnel is the Forwarder's, for a port that was made some time ago. It never waits.
-func (p *Port) CheckTunnel() error { return p.f.CheckTunnel() }
+func (p *Port) CheckTunnel() error { return p.f.lastFault() }
 
 // becomeFit mends the tunnel, and notes whether the host is then fit.
 func (f *Forwarder) becomeFit() *fitness {
@@ -48,25 +57,6 @@ func (f *Forwarder) becomeFit() *fitness {
 	now := &fitness{way, errors.Join(err, f.keepTunnel())}
 	f.fitness.Store(now)
 	return now
-}
-
-// keepTunnel makes the tunnel again with its old index, which every loaded program knows.
-func (f *Forwarder) keepTunnel() error {
-	index := f.tunnel.Attrs().Index
-	link, err := f.links.LinkByIndex(index)
-	if errors.As(err, new(netlink.LinkNotFoundError)) || err == nil && link.Attrs().MTU != fleet.MaxMTU {
-		link, err = openTunnel(f.links, index)
-	}
-	if err == nil && link.Attrs().Index != index {
-		err = errors.New("another device has taken its name")
-	}
-	if err == nil {
-		err = f.keepAttached(link, f.kernel.FromTunnel)
-	}
-	if err != nil {
-		return fmt.Errorf("the tunnel %s of the host %s is out of order: %w; remove any other device that has its name or UDP port %d", tunnelName, f.self, err, vxlanPort)
-	}
-	return nil
 }
 
 // keepOwnTAPs leaves other ports alone: their interfaces are their owners' to set down or take away.

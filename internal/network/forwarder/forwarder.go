@@ -57,8 +57,9 @@ type Forwarder struct {
 
 	firewall *firewall
 
-	mending sync.Mutex // lets one caller at a time mend the tunnel
-	fitness atomic.Pointer[fitness]
+	mending     sync.Mutex  // lets one caller at a time mend the tunnel or the firewall
+	needsTunnel atomic.Bool // see tunnel.go
+	fitness     atomic.Pointer[fitness]
 
 	rights      []location.Right // as SetRights last set them
 	knowsRights bool             // the kernel has those, and no others
@@ -122,10 +123,12 @@ func (f *Forwarder) open() (err error) {
 	if err := f.adoptMemberLists(); err != nil {
 		return fmt.Errorf("take over the lists of tenants' VMs: %w", err)
 	}
-	if err := cmp.Or(attach(f.links, f.tunnel, f.kernel.FromTunnel), f.adoptDisplaced()); err != nil {
+	if err := cmp.Or(setProgram(f.links, f.tunnel, f.kernel.FromTunnel), f.adoptDisplaced()); err != nil {
 		return err
 	}
-	return f.forgetVanishedPorts()
+	f.needsTunnel.Store(isUp(f.tunnel) || !isEmpty(f.kernel.Routes) || !isEmpty(f.kernel.Ports))
+	_ = f.keepTunnel() // a host without its tunnel still takes domains on the operator's own networks
+	return cmp.Or(f.firewall.install(), f.forgetVanishedPorts())
 }
 
 // load loads this version's programs around the tables already in use, if any.
@@ -215,6 +218,11 @@ func hostAddr(number uint32) netip.Addr {
 	var addr [4]byte
 	binary.BigEndian.PutUint32(addr[:], number)
 	return netip.AddrFrom4(addr)
+}
+
+func isEmpty(table *ebpf.Map) bool {
+	first, _ := table.NextKeyBytes(nil) // fails only if the table is closed
+	return first == nil
 }
 
 // remove deletes an entry that may be gone already.

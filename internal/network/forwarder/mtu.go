@@ -29,7 +29,7 @@ func (f *Forwarder) checkMTU(way underlay, nic fleet.NIC) error {
 // LinkMTU is the MTU of the host's way to other hosts when it last looked, or zero. It never waits for the kernel.
 // No packet fits through a tunnel that is out of order, so the MTU is then one.
 func (f *Forwarder) LinkMTU() uint32 {
-	if f.CheckTunnel() != nil {
+	if f.lastFault() != nil {
 		return 1
 	}
 	if last := f.fitness.Load(); last != nil {

@@ -110,6 +110,9 @@ func readAll[K, V any](table *ebpf.Map, each func(K, V)) error {
 // Install makes the kernel forward by route, in one step, in place of whatever
 // route its key had. A tombstone removes that one.
 func (f *Forwarder) Install(route location.Route) error {
+	if !f.needsTunnel.Swap(true) {
+		f.becomeFit()
+	}
 	f.routing.Lock()
 	defer f.routing.Unlock()
 	if err := f.install(route); err != nil {

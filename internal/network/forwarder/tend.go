@@ -23,7 +23,8 @@ func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 }
 
 func (f *Forwarder) mend() error {
-	return errors.Join(f.becomeFit().broken, f.keepOwnTAPs(), f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.forgetOvertakenPushes())
+	f.becomeFit()
+	return errors.Join(f.CheckTunnel(), f.keepOwnTAPs(), f.keepFirewall(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.forgetOvertakenPushes())
 }
 
 // distrustLastHosts ends, after lastHostTrust, what Expect has allowed a VM's source. It takes and returns

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,13 +104,18 @@ func (r *Reflector) sendKnocks(ctx context.Context) error {
 			return nil
 		case <-tick:
 		}
-		if r.egress.isBehind() {
-			continue // new sessions would only add to the queue
-		}
-		for _, p := range r.allPeers() {
-			if p.Speaker.Ferry {
+		peers := slices.DeleteFunc(r.allPeers(), func(p *peer) bool { return !p.Speaker.Ferry })
+		cut := slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !p.SeemsCut() })
+		isBehind := r.egress.isBehind()
+		if !isBehind {
+			for _, p := range peers {
 				p.bypassIfHeldUp(conn)
-				p.KnockIfCut(conn, fleet.RoutePort)
+			}
+		}
+		// A queue holds up many peers, and new sessions would only add to it.
+		if !isBehind || len(cut) <= max(len(peers)/peersPerCutPeer, 1) {
+			for _, p := range cut {
+				p.Knock(conn, fleet.RoutePort)
 			}
 		}
 	}

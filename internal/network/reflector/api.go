@@ -41,9 +41,9 @@ func (r api) Confirm(ctx context.Context, req *reflectorv1.ConfirmRequest, strea
 			return nil
 		}
 	}
-	named := make(map[netip.Addr]bool)
+	named, keyed := make(map[netip.Addr]bool), r.keyed()
 	for wait.For(ctx, confirmTick) {
-		var news reflectorv1.ConfirmResponse
+		news := reflectorv1.ConfirmResponse{Keyed: keyed}
 		for _, p := range r.allPeers() {
 			if !named[p.Addr] && p.confirms(place) {
 				named[p.Addr] = true

@@ -11,10 +11,13 @@ import (
 )
 
 // floodRoutes is the type-3 routes that one third party has been sent: those of the
-// tenants that have a VM on it. They follow from the type-2 routes and the open moves, so no
+// tenants that have a VM on it, or on a VTEP for which it may speak.
+// They follow from the type-2 routes and the open moves, so no
 // host advertises one, and none can lie about one. It does no I/O and reads no clock.
 type floodRoutes struct {
-	peer, cluster netip.Addr
+	peer    netip.Addr
+	sender  evpn.Sender
+	keyless []netip.Addr // see Reflector.keyless
 
 	tenants  map[uint32]bool          // that the peer serves; nil if they must be found again
 	vms      map[evpn.FloodRoute]int  // how many each host has, of those tenants
@@ -25,20 +28,30 @@ type floodRoutes struct {
 	unwanted map[evpn.FloodRoute]time.Time // of those sent, and since when
 }
 
-func newFloodRoutes(peer, cluster netip.Addr) *floodRoutes {
+func newFloodRoutes(peer netip.Addr, sender evpn.Sender) *floodRoutes {
 	return &floodRoutes{
-		peer: peer, cluster: cluster,
+		peer: peer, sender: sender,
 		changed: map[evpn.FloodRoute]bool{}, sent: map[evpn.FloodRoute]bool{}, unwanted: map[evpn.FloodRoute]time.Time{},
 	}
 }
 
 // noteChange is told of each type-2 route that changes.
 func (f *floodRoutes) noteChange(old, latest location.Route) {
-	if old.Host == f.peer || latest.Host == f.peer {
+	if f.serves(old) || f.serves(latest) {
 		f.tenants = nil
 	}
 	f.countVM(old, -1)
 	f.countVM(latest, 1)
+}
+
+func (f *floodRoutes) serves(r location.Route) bool {
+	return r.Host == f.peer || slices.Contains(f.keyless, r.Host)
+}
+
+func (f *floodRoutes) noteKeyless(keyless []netip.Addr) {
+	if !slices.Equal(keyless, f.keyless) {
+		f.keyless, f.tenants = keyless, nil
+	}
 }
 
 func (f *floodRoutes) countVM(r location.Route, change int) {
@@ -58,7 +71,7 @@ func (f *floodRoutes) recount(told *location.Table) {
 	f.tenants = map[uint32]bool{}
 	f.vms = map[evpn.FloodRoute]int{}
 	for r := range told.All() {
-		if r.Host == f.peer {
+		if f.serves(r) {
 			f.tenants[r.VNI] = true
 		}
 	}
@@ -89,7 +102,7 @@ func (f *floodRoutes) updates(told *location.Table, now time.Time) []byte {
 	if f.tenants == nil {
 		f.recount(told)
 	}
-	added := evpn.AppendFloodRoutes(nil, f.takeChanges(now), f.cluster)
+	added := f.sender.AppendFloodRoutes(nil, f.takeChanges(now))
 	return evpn.AppendFloodWithdrawals(added, f.takeExpired(now))
 }
 

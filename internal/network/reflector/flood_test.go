@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// The third party is P. In an event, a letter is a VM: a and b are of its server's tenant, and
+// The third party is P, and V is a VTEP without a key. In an event, a letter is a VM: a and b are of its server's tenant, and
 // x is not. After = comes the VM's new host, or - if it is deleted; after > comes the destination
 // of its open move. A dot is the overlap passing.
 func TestWhichFloodRoutesAThirdPartyIsSent(t *testing.T) {
@@ -24,6 +24,7 @@ func TestWhichFloodRoutesAThirdPartyIsSent(t *testing.T) {
 		{"one for each host, however many VMs it has", "s=P a=A b=A . a=- .", "+A . ."},
 		{"none for a tenant that it does not serve", "s=P x=A x>B .", "."},
 		{"all of them when it begins to serve a tenant", "a=A b=B s=P", "+A +B"},
+		{"those of a VTEP for which it may speak", "a=A x=B s=V", "+A +V"},
 		{"none after its last server has gone", "s=P a=A s=- .", "+A . -A"},
 		{"a destination is flooded to before the VM arrives", "s=P a=A a>B", "+A +B"},
 		{"a source is flooded to for a while after", "s=P a=A a>B a>- a=B .", "+A +B . -A"},
@@ -31,7 +32,8 @@ func TestWhichFloodRoutesAThirdPartyIsSent(t *testing.T) {
 		{"a VM that comes back in time", "s=P a=A a=B a=A .", "+A +B . -B"},
 	}
 	for _, tt := range tests {
-		s := newPlainSpeaker(addrNamed("P"), netip.Addr{})
+		s := newPlainSpeaker(addrNamed("P"), evpn.Sender{})
+		s.floods.noteKeyless([]netip.Addr{addrNamed("V")})
 		now := time.Now()
 		var told []string
 		for sequence, event := range strings.Fields(tt.events) {
@@ -93,7 +95,7 @@ func retellFloodRoutes(t *testing.T, stream []byte) (told []string) {
 }
 
 func TestAHostCannotAskForATenantsFloods(t *testing.T) {
-	claim := evpn.AppendFloodRoutes(nil, []evpn.FloodRoute{{VNI: servedVNI, Host: addrNamed("A")}}, netip.Addr{})
+	claim := evpn.Sender{}.AppendFloodRoutes(nil, []evpn.FloodRoute{{VNI: servedVNI, Host: addrNamed("A")}})
 	m, _, err := evpn.Next(claim)
 	must.Do(t, err)
 	if routes, _, err := evpn.DecodeUpdate(nil, m.Body); len(routes) > 0 || err != nil {

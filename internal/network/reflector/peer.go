@@ -39,6 +39,7 @@ type peer struct {
 
 	catchingUp atomic.Bool // it has asked for the table
 	caughtUp   atomic.Bool // it has been sent all that came before its place in the log
+	refresh    atomic.Bool // a third party has asked for all its routes again
 	confirmed  atomic.Uint64
 	audit      atomic.Pointer[peerAudit] // that it has yet to finish answering
 
@@ -55,7 +56,7 @@ func (r *Reflector) serve(s *session.Session) {
 	p.hostList.Store(noHosts)
 	p.rightList.Store(noRights)
 	if !s.Speaker.Ferry {
-		p.plain = newPlainSpeaker(s.Addr, r.config.Addr)
+		p.plain = newPlainSpeaker(s.Addr, evpn.Sender{Cluster: r.config.Addr, AS: s.Speaker.AS})
 	}
 	worker := r.join(p)
 	defer r.leave(p, worker)
@@ -116,6 +117,8 @@ func (p *peer) hear(m evpn.Message) error {
 		place, err := evpn.DecodeMark(m.Body)
 		p.confirmed.Store(min(place, p.r.log.Load().end()))
 		return err
+	case evpn.RouteRefresh:
+		p.refresh.Store(true)
 	case evpn.Holding, evpn.Audited:
 		return p.hearAudit(m)
 	}
@@ -168,6 +171,7 @@ func (p *peer) sendBacklog() {
 		case now := <-withdrawals:
 			p.sending.Lock()
 			p.send(p.plain.withdrawals(now))
+			p.sendRefresh()
 			p.sending.Unlock()
 		}
 		p.sending.Lock()
@@ -183,10 +187,23 @@ func (p *peer) sendFloodRoutes() {
 		return
 	}
 	p.r.mu.Lock()
-	arrivals := p.r.registry.arrivals()
+	arrivals, keyless := p.r.registry.arrivals(), p.r.keyless()
 	p.r.mu.Unlock()
+	p.plain.floods.noteKeyless(keyless)
 	p.plain.floods.noteArrivals(arrivals)
 	p.send(p.plain.floods.updates(&p.plain.told, time.Now()))
+}
+
+// sendRefresh answers all requests since the last call at once. The caller holds sending.
+func (p *peer) sendRefresh() {
+	if !p.refresh.Swap(false) {
+		return
+	}
+	for updates := p.plain.repeat(); len(updates) > 0 && p.Err() == nil; {
+		some := evpn.Cut(updates, maxWrite)
+		p.send(some)
+		updates = updates[len(some):]
+	}
 }
 
 func (p *peer) send(messages []byte) bool { return p.Send(messages) == nil }

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,10 +14,10 @@ import (
 // of sequences, and keeps every route until it is withdrawn, so the reflector
 // remembers for it, at the cost of a table. It does no I/O and reads no clock.
 type plainSpeaker struct {
-	cluster netip.Addr
-	told    location.Table
-	beaten  map[location.Key][]beatenRoute // and not yet withdrawn, the oldest first
-	floods  *floodRoutes
+	sender evpn.Sender
+	told   location.Table
+	beaten map[location.Key][]beatenRoute // and not yet withdrawn, the oldest first
+	floods *floodRoutes
 }
 
 type beatenRoute struct {
@@ -24,8 +25,8 @@ type beatenRoute struct {
 	at time.Time
 }
 
-func newPlainSpeaker(peer, cluster netip.Addr) *plainSpeaker {
-	return &plainSpeaker{cluster: cluster, beaten: make(map[location.Key][]beatenRoute), floods: newFloodRoutes(peer, cluster)}
+func newPlainSpeaker(peer netip.Addr, sender evpn.Sender) *plainSpeaker {
+	return &plainSpeaker{sender: sender, beaten: make(map[location.Key][]beatenRoute), floods: newFloodRoutes(peer, sender)}
 }
 
 // translate turns the reflector's own updates into ordinary EVPN.
@@ -47,7 +48,13 @@ func (s *plainSpeaker) translate(updates []byte, now time.Time) []byte {
 		// To the peer, the latest route replaces any other to the same host.
 		s.hold(key, slices.DeleteFunc(held, func(r beatenRoute) bool { return r.Host == latest.Host }))
 	}
-	return evpn.AppendRoutes(evpn.AppendWithdrawal(nil, withdrawn...), advertised, s.cluster)
+	return s.sender.AppendRoutes(evpn.AppendWithdrawal(nil, withdrawn...), advertised)
+}
+
+// repeat returns every route that holds, for a peer whose filters have changed (RFC 2918).
+func (s *plainSpeaker) repeat() []byte {
+	routes := slices.DeleteFunc(slices.Collect(s.told.All()), location.Route.Deleted)
+	return s.sender.AppendFloodRoutes(s.sender.AppendRoutes(nil, routes), slices.SortedFunc(maps.Keys(s.floods.sent), evpn.FloodRoute.Compare))
 }
 
 // apply returns what the peer had for each key that the updates change.

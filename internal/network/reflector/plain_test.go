@@ -28,7 +28,7 @@ func TestWhatAThirdPartyIsTold(t *testing.T) {
 		{"a MAC is used again with another IP", "A@1 | -@2 A@3'", "+A -A +A'"},
 	}
 	for _, tt := range tests {
-		s, now := newPlainSpeaker(addrNamed("P"), netip.Addr{}), time.Now()
+		s, now := newPlainSpeaker(addrNamed("P"), evpn.Sender{}), time.Now()
 		var told []string
 		for batch := range strings.SplitSeq(tt.routes, "|") {
 			told = append(told, retell(t, s.withdrawals(now))...)

@@ -126,7 +126,9 @@ func (p Pruner) awaitInstalled(ctx context.Context, tombstones []ledger.Tombston
 		if err != nil {
 			return err
 		}
-		hosts = slices.DeleteFunc(hosts, func(h fleet.Host) bool { return confirmed[h.Name] || p.IsPoweredOff != nil && p.IsPoweredOff(h.Name) })
+		hosts = slices.DeleteFunc(hosts, func(h fleet.Host) bool {
+			return confirmed[h.Name] && !h.ThirdParty || p.IsPoweredOff != nil && p.IsPoweredOff(h.Name)
+		})
 		for i := range hosts {
 			hosts[i].Down = false // it may only be cut off, and keep its table
 			confirmed[hosts[i].Name] = true
@@ -153,9 +155,9 @@ func (c *Client) awaitHeld(ctx context.Context, routes []location.Route) error {
 	for _, r := range routes {
 		req.Routes = append(req.Routes, messageOf(r))
 	}
-	for i, reflector := range c.reflectors {
+	for i := range c.reflectors {
 		confirmed := make(chan []uint32)
-		go listen(ctx, reflector, req, confirmed)
+		go c.listen(ctx, i, req, confirmed)
 		select {
 		case <-confirmed: // it asks its peers only once it has them itself
 		case <-ctx.Done():

@@ -76,6 +76,7 @@ func (r *rig) reflector(config Config) server {
 	}
 	config.Identity, config.Ledger, config.Log = r.store.Identity(pki.Reflector, "reflector"), r.store.Client(pki.Reflector, "reflector"), quiet
 	s := server{Reflector: New(config), addr: config.Addr}
+	storetest.AwaitClosed(r, s.addr, fleet.ReflectorPort, fleet.RoutePort)
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(s.addr, fleet.ReflectorPort).String())
 	must.Do(r, err)
 	s.stop = r.background(func(ctx context.Context) {

@@ -52,7 +52,7 @@ func TestAKnockSparesASessionThatHasMissedNothing(t *testing.T) {
 	host, reflector, err := pair(t, admitAll)
 	must.Do(t, err)
 	host.EndWhenCut()
-	knock := func() { host.HandleDatagram(host.Addr, catch(t, reflector.knock)) }
+	knock := func() { host.HandleDatagram(host.Addr, catch(t, reflector.Knock)) }
 	bypass := func(via *net.UDPConn, port uint16) { reflector.Bypass(via, port, nil) }
 
 	host.HandleDatagram(host.Addr, catch(t, bypass))

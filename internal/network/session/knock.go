@@ -28,14 +28,11 @@ type Knock struct {
 	port uint16 // of the dialing end, so that a late knock spares the new session; zero from Announce
 }
 
-// KnockIfCut knocks at the peer's port, if TCP has begun to back off.
-func (s *Session) KnockIfCut(via *net.UDPConn, port uint16) {
-	if s.wire.isBackingOff() {
-		s.knock(via, port)
-	}
-}
+// SeemsCut reports whether TCP has begun to back off.
+func (s *Session) SeemsCut() bool { return s.wire.isBackingOff() }
 
-func (s *Session) knock(via *net.UDPConn, port uint16) {
+// Knock knocks at the peer's port.
+func (s *Session) Knock(via *net.UDPConn, port uint16) {
 	tcp := s.wire.info()
 	theirs := uint16(s.wire.RemoteAddr().(*net.TCPAddr).Port)
 	sendKnock(via, netip.AddrPortFrom(s.Addr, port), theirs, s.bypass.tally(tcp.Bytes_sent-tcp.Bytes_retrans))
@@ -86,11 +83,19 @@ func (s *Session) HandleDatagram(from netip.Addr, datagram []byte) (messages []b
 	return nil
 }
 
+// ExpectRepair is for a new session whose table lacks little. Until EndWhenCut, it is given up as readily
+// as its handshake was, since a host that flaps is often cut off again before it has caught up.
+func (s *Session) ExpectRepair() {
+	s.obeysKnocks.Store(true)
+	s.setPatience(unacknowledgedTimeout)
+}
+
 // EndWhenCut makes a session with one of Ferry's reflectors end soon after its packets
 // stop getting through, and not only after the hold time. Call it once the session has
 // caught up. Until then the link may be full of tables, and a new session would only add to that.
 func (s *Session) EndWhenCut() {
 	s.endsWhenCut.Store(true)
+	s.obeysKnocks.Store(true)
 	s.setPatience(idleUnacknowledgedTimeout)
 }
 
@@ -126,13 +131,13 @@ func (w *wire) isBackingOff() bool {
 }
 
 // HandleKnock ends the session if the knock is about it and nothing has arrived lately,
-// but not before EndWhenCut.
+// but not before ExpectRepair or EndWhenCut.
 // A long queue also makes TCP back off, but then the bytes arrive before the knock.
 func (s *Session) HandleKnock(k Knock) {
 	if k == (Knock{from: s.Addr}) {
 		s.Offer(evpn.AppendKeepalive(nil)) // a kernel that has forgotten the session resets it
 	}
-	if s.endsWhenCut.Load() && k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quietBeforeReconnect {
+	if s.obeysKnocks.Load() && k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quietBeforeReconnect {
 		s.End(errKnocked)
 	}
 }

@@ -47,6 +47,7 @@ type Session struct {
 	sending      sync.Mutex  // held until the kernel has taken the last byte
 	heard, spoke atomic.Bool // in this keepalive interval
 	endsWhenCut  atomic.Bool
+	obeysKnocks  atomic.Bool
 	hurried      atomic.Bool // in this keepalive interval
 
 	// Only the receiving goroutine uses these. unread is a part of buffer.
@@ -65,20 +66,22 @@ func Initiate(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure 
 		defer s.wire.setUserTimeout(0) // until EndWhenCut
 		s.conn = tls.Client(s.wire, withLargeRecords(secure))
 	}
-	return s.establish(local, func(*Session) error { return nil })
+	return s.establish(local, s.exchangeOpens, func(*Session) error { return nil })
 }
 
 // Accept opens a session on a connection that a peer made, inside TLS unless
-// secure is nil. Before any BGP is spoken, admit may turn the peer away.
+// secure is nil. Before any BGP is spoken, admit may turn the peer away. Without TLS,
+// the local speaker takes the peer's AS.
 func Accept(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure *tls.Config, admit func(*Session) error) (*Session, error) {
 	s, err := newSession(ctx, tcp)
 	if err != nil {
 		return nil, err
 	}
-	if secure != nil {
-		s.conn = tls.Server(s.wire, withLargeRecords(secure))
+	if secure == nil {
+		return s.establish(local, s.answerOpen, admit)
 	}
-	return s.establish(local, admit)
+	s.conn = tls.Server(s.wire, withLargeRecords(secure))
+	return s.establish(local, s.exchangeOpens, admit)
 }
 
 // withLargeRecords keeps TLS from cutting the first writes of a session into small records.
@@ -100,7 +103,7 @@ func newSession(ctx context.Context, tcp *net.TCPConn) (*Session, error) {
 	return s, nil
 }
 
-func (s *Session) establish(local evpn.Speaker, admit func(*Session) error) (*Session, error) {
+func (s *Session) establish(local evpn.Speaker, open func(evpn.Speaker) error, admit func(*Session) error) (*Session, error) {
 	s.hold = cmp.Or(local.Hold, Hold)
 	late := time.AfterFunc(s.hold, func() { s.End(evpn.ErrSilent) })
 	defer late.Stop()
@@ -109,7 +112,11 @@ func (s *Session) establish(local evpn.Speaker, admit func(*Session) error) (*Se
 		err = admit(s)
 	}
 	if err == nil {
-		err = s.exchangeOpens(local)
+		local.Hold = s.hold
+		err = open(local)
+	}
+	if err == nil {
+		err = s.confirmOpen()
 	}
 	if err != nil {
 		return nil, s.End(err)
@@ -129,29 +136,50 @@ func (s *Session) handshake() error {
 	return nil
 }
 
-// exchangeOpens goes through the states OpenSent and OpenConfirm.
+// exchangeOpens goes through the state OpenSent.
 func (s *Session) exchangeOpens(local evpn.Speaker) error {
-	local.Hold = s.hold
+	if err := s.sendOpen(local); err != nil {
+		return err
+	}
+	return s.readOpen()
+}
+
+// answerOpen lets the peer speak first, as with DelayOpen (RFC 4271, section 8.1.1), and joins its AS.
+func (s *Session) answerOpen(local evpn.Speaker) error {
+	if err := s.readOpen(); err != nil {
+		return err
+	}
+	local.AS = s.Speaker.AS
+	return s.sendOpen(local)
+}
+
+func (s *Session) sendOpen(local evpn.Speaker) error {
 	open, err := evpn.AppendOpen(nil, local)
 	if err != nil {
 		return err
 	}
-	body, err := s.exchange(open, evpn.Open)
-	if err != nil {
-		return err
+	return s.Send(open)
+}
+
+func (s *Session) readOpen() error {
+	body, err := s.await(evpn.Open)
+	if err == nil {
+		s.Speaker, err = evpn.DecodeOpen(body)
 	}
-	if s.Speaker, err = evpn.DecodeOpen(body); err != nil {
-		return err
-	}
-	s.hold = min(s.hold, s.Speaker.Hold)
-	_, err = s.exchange(evpn.AppendKeepalive(nil), evpn.Keepalive)
 	return err
 }
 
-func (s *Session) exchange(message []byte, answer evpn.Type) ([]byte, error) {
-	if err := s.Send(message); err != nil {
-		return nil, err
+// confirmOpen goes through the state OpenConfirm.
+func (s *Session) confirmOpen() error {
+	s.hold = min(s.hold, s.Speaker.Hold)
+	if err := s.Send(evpn.AppendKeepalive(nil)); err != nil {
+		return err
 	}
+	_, err := s.await(evpn.Keepalive)
+	return err
+}
+
+func (s *Session) await(answer evpn.Type) ([]byte, error) {
 	m, err := s.next()
 	if err == nil && m.Type != answer {
 		err = evpn.ErrOutOfTurn

@@ -172,3 +172,18 @@ func TestAKnockEndsOnlyTheQuietSessionThatItNames(t *testing.T) {
 		t.Errorf("the session ended with: %v", host.Err())
 	}
 }
+
+// Bug 1252.
+func TestAKnockEndsASessionThatWaitsOnlyForARepair(t *testing.T) {
+	t.Parallel()
+	host, _, err := pair(t, admitAll)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for host.ExpectRepair(); host.Err() == nil; time.Sleep(KnockEvery) {
+		host.HandleKnock(Knock{host.Addr, uint16(host.wire.LocalAddr().(*net.TCPAddr).Port)})
+	}
+	if host.Err() != errKnocked {
+		t.Errorf("the session ended with: %v", host.Err())
+	}
+}

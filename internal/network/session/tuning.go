@@ -39,7 +39,7 @@ const (
 // With these knocks, missed routes arrived 7 to 305ms after a partition had healed.
 // TCP alone can take a second. See journal/catching-up.md.
 const (
-	// KnockEvery is how often to call KnockIfCut.
+	// KnockEvery is how often to knock.
 	KnockEvery = 100 * time.Millisecond
 
 	// A reflector knocks once TCP has retransmitted so often, and backed off so far.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/network/dscp"
+	"github.com/tallowmere/ferry/internal/network/retransmit"
 )
 
 // A wire is a TCP connection whose writes, once gather is called, only collect
@@ -35,9 +36,9 @@ func newWire(tcp *net.TCPConn) (*wire, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Only speed depends on these options. Linux before 6.15 refuses the first two.
+	// Only speed depends on these options. Linux before 6.15 refuses the second.
 	raw.Control(func(fd uintptr) {
-		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
+		_ = retransmit.After(int(fd), minRetransmitTimeout)
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmitTimeout.Milliseconds()))
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 

@@ -24,6 +24,7 @@ var isBrieflyRealtime atomic.Bool
 // the next moment, and behind only other real-time threads. A large weight is not
 // enough for that: a thread that takes its core keeps it until the kernel's next tick.
 func SetRealtimeBriefly() {
+	keepWeightBriefly()
 	brief.Lock()
 	defer brief.Unlock()
 	now := time.Now()

@@ -51,22 +51,51 @@ func TestAProcessGetsItsWeightBackFromTheLastWhoTookIt(t *testing.T) {
 	if !inOwnSession(t) {
 		return
 	}
-	weight := func() string {
-		text, _ := os.ReadFile("/proc/self/autogroup")
-		return strings.TrimSpace(string(text))
-	}
-	ordinary := weight()
+	ordinary := groupWeight()
 	SetLowLatency()
-	large := weight()
+	large := groupWeight()
 	first := WeighAsOneVM()
 	second := WeighAsOneVM()
 	first()
 	first()
-	if got := weight(); got != ordinary {
+	if got := groupWeight(); got != ordinary {
 		t.Errorf("during long work the group is %q, want %q", got, ordinary)
 	}
 	second()
-	if got := weight(); got != large {
+	if got := groupWeight(); got != large {
 		t.Errorf("afterwards the group is %q, want %q", got, large)
 	}
+}
+
+// Without root or autogroups nothing changes, and the test passes too.
+func TestLongWorkKeepsItsWeightInAPauseThatGetsNoRealTime(t *testing.T) {
+	if !inOwnSession(t) {
+		return
+	}
+	ordinary := groupWeight()
+	SetLowLatency()
+	large := groupWeight()
+	RenounceRealtime()
+	defer WeighAsOneVM()()
+	for {
+		began := time.Now()
+		SetRealtimeBriefly()
+		got := groupWeight()
+		if got == large {
+			break
+		}
+		if time.Since(began) < briefRealtime { // or this thread was held up until the pause was over
+			t.Fatalf("in a pause the group is %q, want %q", got, large)
+		}
+	}
+	for until := time.Now().Add(time.Minute); groupWeight() != ordinary; time.Sleep(briefRealtime) {
+		if time.Now().After(until) {
+			t.Fatalf("after the pause the group is %q, want %q", groupWeight(), ordinary)
+		}
+	}
+}
+
+func groupWeight() string {
+	text, _ := os.ReadFile("/proc/self/autogroup")
+	return strings.TrimSpace(string(text))
 }

@@ -36,26 +36,36 @@ func setGroupNice(nice int) {
 
 var longWork struct {
 	sync.Mutex
-	callers int
+	callers    int
+	pauseUntil time.Time
+	givesWay   bool
 }
 
 // WeighAsOneVM takes back the large weight of SetLowLatency, until every caller has called the
 // function that it was given. It is for long work that competes with the VMs on the host.
 func WeighAsOneVM() (end func()) {
-	countLongWork(1)
-	return sync.OnceFunc(func() { countLongWork(-1) })
+	reweigh(func() { longWork.callers++ })
+	return sync.OnceFunc(func() { reweigh(func() { longWork.callers-- }) })
 }
 
-func countLongWork(change int) {
+// keepWeightBriefly suspends WeighAsOneVM for a pause, which may come when the process has used up its real time.
+func keepWeightBriefly() {
+	reweigh(func() { longWork.pauseUntil = time.Now().Add(briefRealtime) })
+	time.AfterFunc(briefRealtime, func() { reweigh(func() {}) })
+}
+
+func reweigh(change func()) {
 	longWork.Lock()
 	defer longWork.Unlock()
-	longWork.callers += change
-	switch {
-	case !lowLatency.Load():
-	case longWork.callers == 0:
-		setGroupNice(lowLatencyNice)
-	case longWork.callers == 1 && change > 0:
+	change()
+	givesWay := longWork.callers > 0 && !time.Now().Before(longWork.pauseUntil)
+	if givesWay == longWork.givesWay || !lowLatency.Load() {
+		return
+	}
+	if longWork.givesWay = givesWay; givesWay {
 		setGroupNice(ordinaryNice)
+	} else {
+		setGroupNice(lowLatencyNice)
 	}
 }
 

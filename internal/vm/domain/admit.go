@@ -56,8 +56,8 @@ func (c Config) checkFreezable(vm fleet.Spec) error {
 	return err
 }
 
-// NeedsOf is the source's part of a dry run. It fails if a domain that runs here can move nowhere.
-// If the only obstacle is a block job, which ends by itself, it returns the needs as well.
+// NeedsOf is the source's part of a dry run. It fails if a domain that runs here can move nowhere, and
+// even then returns the needs, unless it cannot find them.
 func (c Config) NeedsOf(ctx context.Context, vm fleet.Spec) (needs libvirt.Needs, err error) {
 	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
 	defer hangUp()
@@ -66,13 +66,13 @@ func (c Config) NeedsOf(ctx context.Context, vm fleet.Spec) (needs libvirt.Needs
 		return needs, err
 	}
 	refusal := c.checkSource(daemon, vm)
-	if refusal != nil && !libvirt.IsOnlyBlockJob(refusal) {
+	if needs, err = daemon.NeedsOf(libvirt.Handle(vm.Name, vm.Domain.UUID), c.Addr); err == nil {
 		return needs, refusal
 	}
-	if needs, err = daemon.NeedsOf(libvirt.Handle(vm.Name, vm.Domain.UUID), c.Addr); err != nil {
-		return needs, err
+	if refusal == nil || libvirt.IsOnlyBlockJob(refusal) {
+		refusal = err
 	}
-	return needs, refusal
+	return libvirt.Needs{}, refusal
 }
 
 // NewReception begins the checks of one dry run, or of one move.

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // This file is what the agent changes in a domain's definitions before the keeper vets them: the
@@ -22,12 +23,16 @@ func hookMove(vm fleet.Spec, move fleet.Move) movehook.Move {
 
 // Arrive readies this host for a staged copy, and has libvirt start its QEMU.
 func (c *Copy) Arrive(move fleet.Move, offer libvirt.Offer) (receiving *Receiving, err error) {
+	config, err := c.config.ForDomain(c.ctx, c.spec)
+	if err != nil {
+		return nil, err
+	}
 	if !c.config.Hook.IsSet() {
-		return c.receivePinned(offer)
+		return c.receivePinned(config.Arrivals, offer)
 	}
 	// The hook runs as root, so it gets no definition that has not been vetted.
 	err = c.config.withDaemon(c.ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
-		if offer, err = daemon.Vet(c.config.Arrivals, offer); err == nil {
+		if offer, err = daemon.Vet(config.Arrivals, offer); err == nil {
 			err = checkDefines(c.spec, offer.Running, offer.Persistent)
 		}
 		return daemon.MarkIfLasting(domain, err)
@@ -35,7 +40,7 @@ func (c *Copy) Arrive(move fleet.Move, offer libvirt.Offer) (receiving *Receivin
 	if err != nil {
 		return nil, err
 	}
-	offered := movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent}
+	offered := movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent, Ports: offer.Origin.Ports}
 	if len(offer.Origin.Ports) > 0 { // a TAP exists only after prepare, so the hook's word must do
 		_, provided, err := c.config.Hook.Check(c.ctx, hookMove(c.spec, move), offered)
 		if err != nil {
@@ -44,7 +49,7 @@ func (c *Copy) Arrive(move fleet.Move, offer libvirt.Offer) (receiving *Receivin
 		offer.Origin = offer.Origin.WithoutPorts(provided)
 	}
 	err = c.config.Hook.Prepare(c.ctx, hookMove(c.spec, move), offered, func(edited movehook.Definitions) (err error) {
-		receiving, err = c.receivePinned(offer.Edited(edited.Live, edited.Persistent))
+		receiving, err = c.receivePinned(config.Arrivals, offer.Edited(edited.Live, edited.Persistent))
 		return err
 	})
 	return receiving, err
@@ -66,11 +71,11 @@ func checkDefines(vm fleet.Spec, definitions ...string) error {
 	return nil
 }
 
-func (c *Copy) receivePinned(offer libvirt.Offer) (*Receiving, error) {
+func (c *Copy) receivePinned(rules vet.Rules, offer libvirt.Offer) (*Receiving, error) {
 	if offer.HasPins() {
 		var release func()
 		err := c.config.withDaemon(c.ctx, c.spec, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
-			offer, release, err = c.config.Pins.Reserve(daemon, c.config.Arrivals, offer)
+			offer, release, err = c.config.Pins.Reserve(daemon, rules, offer)
 			return err
 		})
 		if err != nil {
@@ -78,12 +83,12 @@ func (c *Copy) receivePinned(offer libvirt.Offer) (*Receiving, error) {
 		}
 		defer release()
 	}
-	return c.Receive(offer)
+	return c.Receive(rules, offer)
 }
 
 // ExpectLeave sees to it that the move hook is told if the domain leaves this host.
 func (c *Copy) ExpectLeave(ctx context.Context, move fleet.Move, offer libvirt.Offer) error {
-	return c.config.Hook.ExpectLeave(ctx, hookMove(c.spec, move), movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent})
+	return c.config.Hook.ExpectLeave(ctx, hookMove(c.spec, move), movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent, Ports: offer.Origin.Ports})
 }
 
 // AskHook asks the move hook, in a dry run, how it would edit a domain. It takes the domain's Needs
@@ -93,12 +98,22 @@ func (c Config) AskHook(ctx context.Context, vm fleet.Spec, move fleet.Move, tex
 	if err != nil || len(needs.Running) == 0 {
 		return text, nil // the move itself will ask
 	}
+	if needs.Abridged { // likewise, since the hook may go by the metadata
+		return json.Marshal(needs.WithoutDefinitions())
+	}
+	if c, err = c.ForDomain(ctx, vm); err != nil {
+		return nil, err
+	}
 	if slices.ContainsFunc(needs.Files, func(f libvirt.File) bool { return f.Local }) { // the rest of the dry run checks each file
 		c.Arrivals.GuestDirs = append(slices.Clip(c.Arrivals.GuestDirs), libvirt.ImagesDir)
 	}
-	var offered movehook.Definitions
+	offered := movehook.Definitions{Ports: needs.Origin.Ports}
 	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
-		if offered.Live, offered.Persistent, err = daemon.VetNeeds(c.Arrivals, needs); err != nil {
+		err = libvirt.Obstacles(c.Arrivals.Suppose(func(rules vet.Rules) (err error) {
+			offered.Live, offered.Persistent, err = daemon.VetNeeds(rules, needs)
+			return err
+		}))
+		if err != nil { // so the hook gets nothing that was only supposed to pass
 			return err
 		}
 		return checkDefines(vm, offered.Live, offered.Persistent)

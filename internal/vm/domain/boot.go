@@ -75,9 +75,18 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 		if p, about, err = daemon.DescribePortable(domain, c.Addr); err != nil {
 			return err
 		}
+		_ = c.Adoptions().KeepRecords(vm.Domain.UUID, p) // a full drive must not keep the definition from the ledger
+		if len(p.Origin.Records.Snapshots) > 0 {
+			about.JudgedBy = new([]string)
+			if fleetWide, err := c.ForDomain(ctx, vm); err == nil { // or else only the destination judges them
+				*about.JudgedBy = fleetWide.Arrivals.Allowed
+				fleetWide.NewReception().DropRecordsThatStay(daemon, &p, &about)
+			}
+		}
 		if p.StaleImage, err = daemon.JudgeImages(c.Recorder(), markerOf(vm), p.Definition); err != nil {
 			return err
 		}
+		p.Origin.History, p.Images = c.Recorder().History(markerOf(vm)), c.Recorder().SaveImages(markerOf(vm), p)
 		var transient string // for Uses, and for the move hook's leave
 		if p.Log = log; p.Transient {
 			transient = p.Definition
@@ -126,6 +135,7 @@ func (c Config) RefreshFirmware(ctx context.Context, vm fleet.Spec, packed []byt
 		return nil, err
 	}
 	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) error { return daemon.RefreshFirmware(&p.ShutOff) })
+	p.Log.Revision = p.Log.Revision.WithoutVariables()
 	return p.Pack(), err
 }
 
@@ -144,6 +154,25 @@ func (c Config) HoldBack(ctx context.Context, vm fleet.Spec) error {
 	})
 }
 
+// JudgeStartBySaved returns why a packed Portable shows that a start by hand would break the rule for boots, or nothing.
+func (c Config) JudgeStartBySaved(ctx context.Context, start libvirt.StartByHand, packed []byte) (stale string, err error) {
+	p, err := libvirt.Unpack(packed)
+	if err != nil {
+		return "", err
+	}
+	err = c.withDaemon(ctx, fleet.Spec{Name: start.Name, Domain: fleet.Domain{UUID: start.UUID}}, func(daemon *libvirt.Conn, _ virt.Domain) error {
+		user, err := daemon.QEMUUser()
+		if err != nil {
+			return err
+		}
+		if refusal := c.Recorder().CheckStartBySaved(user, p, start.Disks); refusal != nil {
+			stale = refusal.Error()
+		}
+		return nil
+	})
+	return stale, err
+}
+
 // AdmitBoot says why this host could not boot a domain, beside those that the reception has admitted.
 // If the domain has local disks, it supposes that they have been copied.
 func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm fleet.Spec, packed []byte, move fleet.Move) error {
@@ -151,13 +180,16 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	if err != nil {
 		return err
 	}
+	if c, err = c.ForDomain(ctx, vm); err != nil {
+		return err
+	}
 	if c.isHome(vm, p, move) {
-		c.Arrivals.Own, reception.Rules.Own = p.Definition, p.Definition
-		defer func() { reception.Rules.Own = "" }()
+		c.Arrivals.Own = p.Definition
 		if !reception.MayBeOutdated {
 			p = p.AtHome()
 		}
 	}
+	coming := p.LocalFiles
 	if c.Hook.IsSet() {
 		offered, err := c.forHook(ctx, Arrival{VM: vm, ShutOff: p.ShutOff, Paths: p.LocalFiles}, yetToCome)
 		if err != nil {
@@ -167,11 +199,15 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 		if err != nil {
 			return err
 		}
-		p = p.Edited(edited.Persistent, provided)
+		p, coming = p.Edited(edited.Persistent, provided), slices.Concat(coming, provided)
 	}
+	reception.Rules = c.Arrivals
 	reception.Coming, reception.Rules.GuestDirs = p.LocalFiles, slices.Concat(c.Arrivals.GuestDirs, p.LocalFiles)
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) error {
-		_, err := c.admitBoot(daemon, reception, vm, p)
+		text, err := c.admitBoot(daemon, reception, vm, p)
+		if err == nil && reception.SavedAtShutdown {
+			return daemon.CheckWhatSourceLacks(text, p.Origin.Surroundings, coming)
+		}
 		if err == nil || c.Arrivals.Own == "" {
 			return err
 		}
@@ -208,7 +244,7 @@ var installing sync.Mutex
 
 // BootOnNewDisk is Boot with whatever images the definition names. If libvirt refuses, the earlier ones stay on record.
 func (c Config) BootOnNewDisk(ctx context.Context, vm fleet.Spec, packed []byte, move fleet.Move) error {
-	restore, err := c.Recorder().Forget(vm.Domain.UUID)
+	restore, err := c.Recorder().Forget(vm.Domain.UUID, c.Recorder().History(markerOf(vm)))
 	if err != nil {
 		return err
 	}
@@ -240,7 +276,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	case err != nil && !virt.IsNotFound(err):
 		return err
 	case err == nil && (move.From == move.To || len(packed) == 0):
-		if err := errors.Join(c.noteJoined(vm), c.NoteAdopted(vm, false)); err != nil {
+		if err := errors.Join(c.noteJoined(vm), c.NoteAdopted(vm, false), daemon.PayRecords(domain)); err != nil {
 			return err
 		}
 		return startError(daemon.DomainCreate(domain))
@@ -249,6 +285,9 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	}
 	p, err := libvirt.Unpack(packed)
 	if err != nil {
+		return err
+	}
+	if c, err = c.ForDomain(ctx, vm); err != nil {
 		return err
 	}
 	if c.isHome(vm, p, move) { // the controller has asked AdmitBoot, unless the operator has said --new-disk
@@ -270,7 +309,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 		context.AfterFunc(ctx, release)
 		text = pinned.Persistent
 		if err = c.install(daemon, vm, text, p); err == nil && move.From != move.To {
-			_, err = c.Recorder().Forget(vm.Domain.UUID) // that host's record has judged the definition, and any here is older
+			_, err = c.Recorder().Forget(vm.Domain.UUID, p.Origin.History) // that host's record has judged the definition, and any here is older
 		}
 		return err
 	}
@@ -283,6 +322,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	}
 	if err == nil && p.Transient {
 		_, err = daemon.DomainCreateXML(text, 0)
+		_ = daemon.PayRecords(domain) // or else its keeper does, if it has started
 		err = startError(err)
 	} else if err == nil {
 		err = startError(daemon.DomainCreate(domain))
@@ -301,8 +341,10 @@ func (c Config) install(daemon *libvirt.Conn, vm fleet.Spec, text string, p libv
 	for _, step := range []func() error{
 		func() error { return definition.Is(vm) },
 		func() error { return daemon.RefreshPools(text) },
+		func() error { return libvirt.MakeOwnDirs(c.Arrivals, p.Origin) },
 		func() error { return c.keepDeparted(daemon, vm) },
 		func() error { return daemon.Undefine(domain) },
+		func() error { return c.expectRecords(daemon, domain, p.ShutOff, p.LocalFiles) },
 		func() error { return daemon.RestoreFirmware(text, p.Firmware) },
 		func() error { return errors.Join(c.noteJoined(vm), c.NoteAdopted(vm, false)) },
 	} {
@@ -310,13 +352,13 @@ func (c Config) install(daemon *libvirt.Conn, vm fleet.Spec, text string, p libv
 			return err
 		}
 	}
-	if p.Transient {
+	if p.Transient { // libvirt takes its records once it runs
 		return nil
 	}
 	if _, err := daemon.DomainDefineXML(text); err != nil {
 		return fmt.Errorf("libvirt cannot define %s: %w", vm.Name, err)
 	}
-	return daemon.SetAutostart(domain, p.Autostart)
+	return cmp.Or(daemon.PayRecords(domain), daemon.SetAutostart(domain, p.Autostart))
 }
 
 // startError describes libvirt's failure to start a domain. It wraps ErrMayRun if libvirt's answer
@@ -353,6 +395,9 @@ func (c Config) Disown(ctx context.Context, vm fleet.Spec) error {
 
 // PressPowerButton asks the guest to shut down.
 func (c *Copy) PressPowerButton(ctx context.Context) error {
+	if err := c.config.Adoptions().ForgetRun(c.spec.Domain.UUID); err != nil {
+		return err
+	}
 	return c.config.withDaemon(ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		if state, _, err := daemon.DomainGetState(domain, 0); err != nil || virt.DomainState(state) != virt.DomainRunning {
 			return cmp.Or(err, fmt.Errorf("the guest of %s is suspended or asleep, and so cannot shut down", c.spec.Name))
@@ -363,6 +408,9 @@ func (c *Copy) PressPowerButton(ctx context.Context) error {
 
 // CutPower destroys the domain.
 func (c *Copy) CutPower(ctx context.Context) error {
+	if err := c.config.Adoptions().ForgetRun(c.spec.Domain.UUID); err != nil {
+		return err
+	}
 	return c.config.withDaemon(ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) error { return daemon.DomainDestroy(domain) })
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // A keeper of this release, with a note that names no markers, stands for an older one.
@@ -86,11 +87,11 @@ func TestAHostWithoutLibvirtIsRuledOutButNotOneWhoseLibvirtIsDown(t *testing.T) 
 	defer os.RemoveAll(dir)
 	c := must.Get(Stage(t.Context(), Config{Dir: dir, Daemon: libvirt.Daemon(dir + "/sock")}, fleet.Spec{Name: "db"}, nil, nil))
 	defer c.Close()
-	if _, err := c.Receive(libvirt.Offer{}); !fleet.IsIncompatible(err) {
+	if _, err := c.Receive(vet.Rules{}, libvirt.Offer{}); !fleet.IsIncompatible(err) {
 		t.Errorf("a host without libvirt would be tried again: %v", err)
 	}
 	must.Do(t, os.Mkdir(dir+"/qemu", 0o700))
-	if _, err := c.Receive(libvirt.Offer{}); err == nil || fleet.IsIncompatible(err) {
+	if _, err := c.Receive(vet.Rules{}, libvirt.Offer{}); err == nil || fleet.IsIncompatible(err) {
 		t.Errorf("a host whose libvirt is down would not be tried again: %v", err)
 	}
 	must.Do(t, c.Discard())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,9 +17,10 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file gives the network filters of an arriving domain the addresses that its source's had learned.
+// This file gives the network filters of an arriving domain the addresses that its source's had learned, and
+// finds those whose connections are to follow it.
 //
-// libvirt has no call for that. But either kind of filter learns from a DHCP acknowledgement that passes
+// libvirt has no call that teaches a filter. But either kind of filter learns from a DHCP acknowledgement that passes
 // through the TAP, so the keeper sends one. The guest ignores it, since it answers no request.
 
 // teachFilters returns once each filter has its addresses. It renews their leases until ctx ends, since
@@ -97,4 +99,23 @@ func (all lessons) send() error {
 		}
 	}
 	return nil
+}
+
+// StatefulAddresses returns those of a copy with a QEMU whose connections its host's filters track.
+func (c *Copy) StatefulAddresses(ctx context.Context) (addresses []netip.Addr, err error) {
+	err = c.config.withDaemon(ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		interfaces, err := daemon.StatefulAddresses(domain)
+		addresses = slices.Concat(interfaces...)
+		return err
+	})
+	return addresses, err
+}
+
+// GuardedAddresses returns those that the host protects from this copy.
+func (c *Copy) GuardedAddresses(ctx context.Context) (guarded []netip.Prefix, err error) {
+	err = c.config.withDaemon(ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+		guarded, err = daemon.Guarded(domain)
+		return err
+	})
+	return guarded, err
 }

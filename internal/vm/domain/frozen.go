@@ -79,21 +79,33 @@ func (c *Copy) checkNotFrozen(ctx context.Context, newAttempt bool) error {
 }
 
 // thawOnArrival thaws a guest that has come here frozen. The backup's own thaw fails on the old
-// host, so the backup knows that it was cut short.
+// host, so the backup knows that it was cut short. A guest that has come paused is asked once it runs.
 func (c *Copy) thawOnArrival() {
-	ctx, cancel := context.WithTimeout(c.ctx, thawTimeout)
-	defer cancel()
-	for ok := true; ok; ok = wait.For(ctx, tendInterval) {
-		if c.config.Daemon.RunsGuestAgent(c.spec.Name) && c.config.withDaemon(ctx, c.spec, thawIfFrozen) == nil {
+	for until := time.Now().Add(thawTimeout); time.Now().Before(until); {
+		if suspended, _ := c.Suspended(); suspended {
+			until = time.Now().Add(thawTimeout)
+		} else if c.config.Daemon.RunsGuestAgent(c.spec.Name) && c.config.withDaemon(c.ctx, c.spec, c.thawIfFrozen) == nil {
+			return
+		}
+		if !wait.For(c.ctx, tendInterval) {
 			return
 		}
 	}
 }
 
-// thawIfFrozen fails unless the guest runs, and is not frozen afterwards.
-func thawIfFrozen(daemon *libvirt.Conn, domain virt.Domain) error {
+// thawIfFrozen fails unless the guest runs, and no longer has a freeze of its last host's. A frozen guest
+// refuses another freeze, so one that has succeeded here shows that it has none.
+func (c *Copy) thawIfFrozen(daemon *libvirt.Conn, domain virt.Domain) error {
 	if status, err := daemon.Status(domain); err != nil || status != libvirt.Running {
 		return cmp.Or(err, errors.New("the guest does not run yet"))
+	}
+	lift, err := c.config.Daemon.Door().BarChanges(c.spec.Domain.UUID) // such as a freeze, or a snapshot that makes its own
+	if err != nil {
+		return err
+	}
+	defer lift()
+	if c.config.Daemon.WasFrozenHere(markerOf(c.spec)) {
+		return nil
 	}
 	frozen, err := daemon.IsFrozen(domain)
 	if frozen {

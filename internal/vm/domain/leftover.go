@@ -93,10 +93,10 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 	}
 	switch {
 	case virt.IsNotFound(err): // the operator has undefined it
-		err = libvirt.SyncDefinitions()
+		err = cmp.Or(libvirt.SyncDefinitions(), daemon.PayRecords(domain))
 	case err != nil:
 	case owner == ThisHost:
-		err = restoreAutostart(daemon, l.spec(), c.Autostarts.has(l.spec()))
+		err = cmp.Or(daemon.PayRecords(domain), restoreAutostart(daemon, l.spec(), c.Autostarts.has(l.spec())))
 	case owner == AnotherHost && active == 0:
 		if err = c.keepDeparted(daemon, l.spec()); err == nil {
 			err = c.giveUpDefinition(daemon, l.spec())
@@ -134,9 +134,11 @@ func (c Config) markArrival(daemon *libvirt.Conn, vm fleet.Spec) error {
 		return c.Markers.Write(marker)
 	}
 	autostart, autostartErr := daemon.Autostart(marker.Domain())
-	if err := errors.Join(err, autostartErr); err != nil {
+	records, recordsErr := packRecords(daemon, marker.Domain())
+	if err := errors.Join(err, autostartErr, recordsErr); err != nil {
 		return err
 	}
+	marker.ReplacedRecords = records
 	marker.Replaced, marker.ReplacedAutostart, marker.ReplacedAutostartOnce = text, autostart.Always, autostart.Once
 	return c.Markers.Write(marker)
 }
@@ -156,7 +158,7 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	c.Daemon.AllowStarts(vm.Name) // or libvirt would not undefine it; the marker still holds it back
 	marker, _ := c.Markers.Read(vm.Domain.UUID)
 	if marker.Transient {
-		return nil
+		return c.Daemon.OweRecords(marker.Domain(), libvirt.Records{})
 	}
 	if marker.Replaced == "" {
 		return daemon.Undefine(libvirt.Handle(vm.Name, vm.Domain.UUID))
@@ -168,7 +170,7 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
 		return err
 	}
-	if err := daemon.ForgetMissingMemory(marker.Domain()); err != nil {
+	if err := cmp.Or(daemon.ForgetMissingMemory(marker.Domain()), restoreReplacedRecords(daemon, marker)); err != nil {
 		return err
 	}
 	if err := daemon.SetAutostart(marker.Domain(), libvirt.Autostart{Always: marker.ReplacedAutostart, Once: marker.ReplacedAutostartOnce}); err != nil {

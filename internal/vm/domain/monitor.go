@@ -20,7 +20,7 @@ import (
 // queueAtMonitor is called when libvirt has gone. The caller holds the lock.
 func (k *domainKeeper) queueAtMonitor() {
 	n := k.note
-	if k.monitor != nil || !n.Owed.Abort || k.qemuGone || n.Config.Daemon.Phase(n.Spec.Name) == "" {
+	if k.monitor != nil || !n.Owed.Abort || n.Owed.Stopped || k.qemuGone || n.Config.Daemon.Phase(n.Spec.Name) == "" {
 		return
 	}
 	// This does not wait. Without it, a command may come before the resume.
@@ -53,7 +53,7 @@ func greet(monitor net.Conn, patience time.Duration) (ask func(command string) (
 
 // resumeArrival runs a guest that has come here, and whose libvirt has died since the end of its job.
 func resumeArrival(n note) error {
-	if libvirt.MayTakeLeases() {
+	if libvirt.MayTakeLeases() || n.Owed.Stopped {
 		return libvirt.ErrNoAnswer
 	}
 	monitor, err := n.dialMonitor()

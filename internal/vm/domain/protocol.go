@@ -37,17 +37,20 @@ const (
 	opSend     op = "send"
 	opReceive  op = "receive"
 
+	opTakeUnread op = "take the unread frames of"
 	opSeal       op = "seal"
 	opAwaitAsked op = "learn who has paused"
 )
 
 type request struct {
-	Op      op        `json:",omitempty"`
-	Session int       `json:",omitempty"`
-	Label   []byte    `json:",omitempty"`
-	MAC     fleet.MAC `json:",omitzero"`
-	Limits  Limits    `json:",omitzero"`
-	Layout  Layout    `json:",omitzero"`
+	Op      op          `json:",omitempty"`
+	Session int         `json:",omitempty"`
+	Label   []byte      `json:",omitempty"`
+	MAC     fleet.MAC   `json:",omitzero"`
+	Device  int         `json:",omitempty"` // the index of a TAP
+	Limits  Limits      `json:",omitzero"`
+	Layout  Layout      `json:",omitzero"`
+	Memory  fleet.Bytes `json:",omitzero"` // with opSend: the size in the domain's record
 
 	Config  Config `json:",omitzero"`  // of a new agent, when it takes hold
 	Commits bool   `json:",omitempty"` // with a label: the source of this staged copy has let go
@@ -99,7 +102,9 @@ type reply struct {
 //	3: a guest counts as unsent until its migration may complete, and not just until it may pause; local disks move
 //	4: a block job that starts in a move ends the attempt, a transient domain's new definition stays, and offers carry a reboot
 //	5: a released copy gives up its macvtaps and its locks on network disks
-const keeperVersion = 5
+//	6: the frames of a pause are kept on the operator's own network too
+//	7: offers carry snapshots, checkpoints and a pause
+const keeperVersion = 7
 
 // News is how far QEMU has come with a stream. One field is set.
 type News struct {

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,10 @@ import (
 
 // StartRelayed is like Start, but returns the stream for a relay to read.
 func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source, error) {
+	takesLeave, err := s.takesLeave()
+	if err != nil {
+		return relay.Source{}, err
+	}
 	stream, n, err := s.start(cookie, noteHeld)
 	if err != nil {
 		return relay.Source{}, err
@@ -25,12 +30,27 @@ func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source
 	go s.cutIfGuestEnds(stream.Conn.(*net.UnixConn))
 	return relay.Source{
 		Stream: stream, SetBuffer: func(size int) error { return n.QEMU.setSendBuffer(s.copy.files.stream(), size) },
-		TakesLeave: libvirt.OffersSwitchoverAck(s.cookie), NeedsLeave: libvirt.OffersSwitchoverAck(s.cookie, cookie),
-		NoteOwnStop: s.noteOwnStop,
+		TakesLeave: takesLeave, NeedsLeave: takesLeave && libvirt.OffersSwitchoverAck(cookie) && s.stopped == "",
+		NoteOwnStop: s.noteOwnStop, Stopped: string(s.stopped),
 	}, nil
 }
 
-// AwaitFitToPause returns once the keeper and libvirt have both answered, and the guest is running.
+// takesLeave reports whether the source's QEMU may be sent switchover-ack.
+func (s *Sending) takesLeave() (bool, error) {
+	if !libvirt.OffersSwitchoverAck(s.cookie) {
+		return false, nil
+	}
+	ctx, hangUp := context.WithTimeout(s.copying, libvirt.CallTimeout)
+	defer hangUp()
+	daemon, err := s.copy.config.Daemon.Dial(ctx)
+	if err != nil {
+		return false, err
+	}
+	refuses, err := daemon.RefusesSwitchoverAck(s.copy.handle())
+	return !refuses, err
+}
+
+// AwaitFitToPause returns once the keeper and libvirt have both answered, and the guest is as it was offered.
 // Ending a pause needs both the keeper and libvirt, and libvirt never notices the pause of a guest
 // that has powered off.
 func (s *Sending) AwaitFitToPause() error {
@@ -40,7 +60,7 @@ func (s *Sending) AwaitFitToPause() error {
 		_, _, unfit := s.copy.State()
 		if state, err := s.runState(ctx); err != nil {
 			unfit = err
-		} else if state != libvirt.GuestRuns {
+		} else if state != cmp.Or(s.stopped, libvirt.GuestRuns) {
 			unfit = fmt.Errorf("QEMU says that the guest of %s is %s", s.copy.spec.Name, state)
 		}
 		if unfit == nil {

@@ -43,7 +43,7 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 			s, err = daemon.DescribeShutOff(domain, c.Addr, files)
 		}
 		if len(files) > 0 && err == nil { // the images that the guest wrote last must not stay behind
-			err = c.Recorder().CheckBoot(markerOf(vm), s.Definition)
+			s.Origin.History, err = c.Recorder().History(markerOf(vm)), c.Recorder().CheckBoot(markerOf(vm), s.Definition)
 		}
 		return err
 	})
@@ -74,7 +74,7 @@ func (c Config) EndHold(ctx context.Context, vm fleet.Spec) error {
 
 // WithoutSecrets returns a description that lacks the domain's passwords, UEFI variables and TPM.
 func (c Config) WithoutSecrets(ctx context.Context, vm fleet.Spec, s libvirt.ShutOff) (libvirt.ShutOff, error) {
-	s.Firmware = nil
+	s.Firmware, s.Origin.Records = nil, s.Origin.Records.WithoutSecrets()
 	err := c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
 		s.Definition, err = daemon.XMLWithoutSecrets(domain, virt.DomainXMLInactive)
 		return err
@@ -110,7 +110,7 @@ func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path stri
 		a.ShutOff = a.ShutOff.Edited(edited.Persistent, provided)
 	}
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		_, err := c.admitShutOff(daemon, domain, a, find)
+		_, err := c.admitShutOff(ctx, daemon, domain, a, find)
 		return err
 	})
 }
@@ -120,13 +120,17 @@ func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path stri
 func (c Config) forHook(ctx context.Context, a Arrival, find func(string) string) (offered movehook.Definitions, err error) {
 	a.ShutOff.Origin.Surroundings, a.ShutOff.Origin.Images, a.ShutOff.Origin.Aliases = nil, nil, nil
 	err = c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
-		offered.Persistent, err = c.admitShutOff(daemon, domain, a, find)
+		offered.Persistent, err = c.admitShutOff(ctx, daemon, domain, a, find)
 		return err
 	})
 	return offered, err
 }
 
-func (c Config) admitShutOff(daemon *libvirt.Conn, domain virt.Domain, a Arrival, find func(string) string) (string, error) {
+func (c Config) admitShutOff(ctx context.Context, daemon *libvirt.Conn, domain virt.Domain, a Arrival, find func(string) string) (string, error) {
+	c, err := c.ForDomain(ctx, a.VM)
+	if err != nil {
+		return "", err
+	}
 	reception := c.NewReception()
 	reception.Rules.GuestDirs = slices.Concat(reception.Rules.GuestDirs, a.Paths)
 	text, err := reception.AdmitShutOff(daemon, a.ShutOff, find)
@@ -250,32 +254,39 @@ func atItsPath(path string) string { return path }
 
 func (c Config) define(ctx context.Context, a Arrival) error {
 	a.ShutOff.Origin.Images, a.ShutOff.Origin.Aliases = nil, nil // CheckPrepared has proved them, and the domain may have run here since
+	c, err := c.ForDomain(ctx, a.VM)
+	if err != nil {
+		return err
+	}
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		text, err := c.admitShutOff(daemon, domain, a, atItsPath)
+		text, err := c.admitShutOff(ctx, daemon, domain, a, atItsPath)
+		if err == nil {
+			err = libvirt.MakeOwnDirs(c.Arrivals, a.ShutOff.Origin)
+		}
 		if err := cmp.Or(err, daemon.RefreshPools(text), c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
 			return err
 		}
-		if _, err := c.Recorder().Forget(a.VM.Domain.UUID); err != nil { // of an earlier stay
+		if _, err := c.Recorder().Forget(a.VM.Domain.UUID, a.ShutOff.Origin.History); err != nil { // of an earlier stay
 			return err
 		}
-		if err := c.restoreFirmware(daemon, a, text); err != nil {
+		if err := c.restoreState(daemon, domain, a, text); err != nil {
 			return err
 		}
 		if _, err := daemon.DomainDefineXML(text); err != nil {
 			return fmt.Errorf("libvirt cannot define %s: %w", a.VM.Name, err)
 		}
-		return cmp.Or(libvirt.SyncDefinitions(), daemon.SetAutostart(domain, a.ShutOff.Autostart))
+		return cmp.Or(libvirt.SyncDefinitions(), daemon.PayRecords(domain), daemon.SetAutostart(domain, a.ShutOff.Autostart))
 	})
 }
 
-// restoreFirmware restores the domain's firmware state, but only once for each arrival, because
+// restoreState restores the domain's firmware state and records, but only once for each arrival, because
 // Define may be repeated after the domain has run here.
-func (c Config) restoreFirmware(daemon *libvirt.Conn, a Arrival, definition string) error {
+func (c Config) restoreState(daemon *libvirt.Conn, domain virt.Domain, a Arrival, definition string) error {
 	done := filepath.Join(c.Departed, a.VM.Name+".arrival")
-	if last, _ := os.ReadFile(done); len(a.ShutOff.Firmware) == 0 || string(last) == a.ID { // there may be none
+	if last, _ := os.ReadFile(done); string(last) == a.ID { // there may be none
 		return nil
 	}
-	if err := daemon.RestoreFirmware(definition, a.ShutOff.Firmware); err != nil {
+	if err := cmp.Or(daemon.RestoreFirmware(definition, a.ShutOff.Firmware), c.expectRecords(daemon, domain, a.ShutOff, a.Paths)); err != nil {
 		return err
 	}
 	return cmp.Or(durable.MkdirAll(c.Departed, 0o700), durable.WriteFile(done, []byte(a.ID)))
@@ -292,7 +303,7 @@ func (c Config) Undefine(ctx context.Context, vm fleet.Spec, move fleet.Move) er
 			err = c.Hook.ExpectLeave(ctx, hookMove(vm, move), movehook.Definitions{Persistent: text})
 		}
 		if err == nil {
-			err = c.Adoptions().KeepTransient(vm.Domain.UUID, "")
+			err = errors.Join(c.Adoptions().ForgetRun(vm.Domain.UUID), c.Adoptions().KeepTransient(vm.Domain.UUID, ""))
 		}
 		if err := cmp.Or(c.keepDeparted(daemon, vm), err); err != nil && !virt.IsNotFound(err) {
 			return err
@@ -322,10 +333,21 @@ func (c Config) lastFlagsPath(vm fleet.Spec) string {
 	return filepath.Join(c.Departed, vm.Name+".autostart")
 }
 
-// LastAutostart returns the flags that a domain had when Undefine took it away in that move.
-func (c Config) LastAutostart(vm fleet.Spec, move string) (flags libvirt.Autostart, known bool) {
+// LastAutostart returns the flags that a domain had when Undefine took it away in that move. If that has
+// yet to happen, as when libvirtd is down, it makes the present flags the last.
+func (c Config) LastAutostart(vm fleet.Spec, move string) (flags libvirt.Autostart, known bool, err error) {
+	if libvirt.IsHeld(vm.Name) {
+		lift, err := c.Daemon.Door().BarChanges(vm.Domain.UUID)
+		if err != nil {
+			return flags, false, err
+		}
+		defer lift()
+		if flags, err = libvirt.TakeHeldFlags(vm.Name); !errors.Is(err, os.ErrNotExist) {
+			return flags, err == nil, err
+		}
+	}
 	var last lastFlags
 	text, err := os.ReadFile(c.lastFlagsPath(vm))
 	known = err == nil && json.Unmarshal(text, &last) == nil && last.Move == move
-	return last.Autostart, known
+	return last.Autostart, known, nil
 }

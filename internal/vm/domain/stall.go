@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -18,6 +19,7 @@ type heldStream struct {
 	copying    context.Context // once that has ended, nothing is held
 	tryStorage func() error
 	noteHeld   func(bool)
+	starved    *atomic.Pointer[time.Time] // see Sending.StarvedSince
 
 	first sync.Once
 	held  sync.Mutex
@@ -31,8 +33,17 @@ func (s *heldStream) Read(into []byte) (int, error) {
 	s.held.Lock()
 	conn := s.Conn
 	s.held.Unlock()
-	return conn.Read(into)
+	s.starved.Store(new(time.Now()))
+	n, err := conn.Read(into)
+	if n > 0 {
+		s.starved.Store(nil)
+	}
+	return n, err
 }
+
+// StarvedSince returns when the latest read of QEMU's stream began, or nil if that has brought something. QEMU
+// falls silent only once it has stopped its guest, and waits for libvirt or for its storage.
+func (s *Sending) StarvedSince() *time.Time { return s.starved.Load() }
 
 func (s *heldStream) watchStorage() {
 	for wait.For(s.copying, diskCheckInterval) {

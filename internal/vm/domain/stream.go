@@ -7,11 +7,13 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/relay"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // A Sending is the agent's end of one attempt to send a guest. Its methods are for one goroutine,
@@ -21,9 +23,11 @@ type Sending struct {
 	abort   context.CancelCauseFunc
 	copy    *Copy
 	keeper  *ipc.Conn
-	cookie  []byte // of the offer
+	cookie  []byte           // of the offer
+	stopped libvirt.RunState // likewise
 	closing sync.Once
 	reading sync.Mutex
+	starved atomic.Pointer[time.Time]
 
 	copying    context.Context // ends with the pause, or with the attempt
 	endCopying context.CancelFunc
@@ -44,7 +48,7 @@ func (c *Copy) Send(ctx context.Context, limits Limits, layout Layout) (s *Sendi
 	s = &Sending{ctx: ctx, abort: abort, copy: c, keeper: conn}
 	s.copying, s.endCopying = context.WithCancel(ctx)
 	context.AfterFunc(ctx, conn.Shutdown)
-	_, passed, err := c.exchange(conn, request{Op: opSend, Limits: limits, Layout: layout})
+	_, passed, err := c.exchange(conn, request{Op: opSend, Memory: c.recordedSpec().Memory, Limits: limits, Layout: layout})
 	if err == nil {
 		err = unpack(passed, &offer)
 	}
@@ -52,7 +56,7 @@ func (c *Copy) Send(ctx context.Context, limits Limits, layout Layout) (s *Sendi
 		s.Close()
 		return nil, offer, err
 	}
-	s.cookie = offer.Cookie
+	s.cookie, s.stopped = offer.Cookie, offer.Origin.Stopped
 	return s, offer, nil
 }
 
@@ -64,11 +68,11 @@ func (s *Sending) Start(cookie []byte, noteHeld func(bool)) (net.Conn, error) {
 		return nil, err
 	}
 	time.Sleep(FirstMeasure)
-	return &pipedStream{Conn: stream, sending: s}, nil
+	return &pipedStream{Conn: stream, sending: s, witness: relay.StopWitness{Stopped: string(s.stopped)}}, nil
 }
 
-// noteOwnStop lets a libvirt that restarts resume the guest.
-func (s *Sending) noteOwnStop() error { return libvirt.NoteUnsent(s.copy.spec.Name, false) }
+// noteOwnStop lets a libvirt that restarts resume the guest, unless that moves paused.
+func (s *Sending) noteOwnStop() error { return libvirt.NoteUnsent(s.copy.spec.Name, s.stopped != "") }
 
 // A pipedStream goes to the destination's QEMU as it is. Like a relay, it lets the migration complete
 // only if that has stopped the guest itself.
@@ -116,7 +120,7 @@ func (s *Sending) start(cookie []byte, noteHeld func(bool)) (_ *heldStream, n no
 	}
 	n, _ = s.copy.files.read() // after an error, the stream waits for no disk
 	noteHeld(true)
-	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryStorage, noteHeld: noteHeld}, n, nil
+	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryStorage, noteHeld: noteHeld, starved: &s.starved}, n, nil
 }
 
 // Next waits for news. The error is keeper.ErrNotPaused if the watchdog has ended the attempt.
@@ -162,19 +166,24 @@ type Receiving struct {
 }
 
 // Receive has libvirt start the QEMU of a staged copy.
-func (c *Copy) Receive(offer libvirt.Offer) (*Receiving, error) {
+func (c *Copy) Receive(rules vet.Rules, offer libvirt.Offer) (*Receiving, error) {
 	file, err := pack(offer)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	rulesFile, err := pack(rules)
+	if err != nil {
+		return nil, err
+	}
+	defer rulesFile.Close()
 	conn, err := c.dial()
 	if err != nil {
 		return nil, err
 	}
 	loaded := make(chan error, 1)
 	receiving := &Receiving{Loaded: loaded}
-	r, passed, err := c.exchange(conn, request{Op: opReceive}, file)
+	r, passed, err := c.exchange(conn, request{Op: opReceive}, file, rulesFile)
 	if err == nil {
 		err = unpack(passed, &receiving.Cookie)
 	}

@@ -30,7 +30,7 @@ func TestTheStreamWaitsForStalledStorageUntilThePause(t *testing.T) {
 	copying, pause := context.WithCancel(t.Context())
 	defer pause()
 	defer close(answers)
-	stream := &heldStream{Conn: qemu, copying: copying, tryStorage: func() error { return <-answers }, noteHeld: func(bool) {}}
+	stream := &heldStream{Conn: qemu, copying: copying, tryStorage: func() error { return <-answers }, noteHeld: func(bool) {}, starved: new(atomic.Pointer[time.Time])}
 	go func() {
 		for t.Context().Err() == nil {
 			stream.Read(nil)

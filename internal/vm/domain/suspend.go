@@ -2,12 +2,14 @@ package domain
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -29,6 +31,18 @@ var (
 	errUnplugged  = errors.New("the guest gave up a device during its move")
 )
 
+// checkNotJustSuspended gives way for a while to an operator who has suspended the guest in its move. A
+// `virsh resume` often follows, and would find no domain. After that, the guest moves paused.
+func (n note) checkNotJustSuspended(job *libvirt.Conn) error {
+	if time.Since(n.AbortedAt) > suspendGrace {
+		return nil
+	}
+	if status, err := job.Status(n.handle()); err != nil || status == libvirt.Running {
+		return err
+	}
+	return fmt.Errorf("%s for %s: it was suspended during its move, which waits up to %v for `virsh resume %[2]s`", trace.BusyWithJob, n.Spec.Name, suspendGrace)
+}
+
 // watchStops lasts as long as the job's connection.
 func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Domain) error {
 	return job.WatchQEMU(domain, func(event libvirt.QEMUEvent, at time.Time) {
@@ -41,6 +55,7 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 		if event == libvirt.GuestStopped && s.stoppedAt.IsZero() {
 			s.stoppedAt = at
 		}
+		s.saving = s.saving || event == libvirt.SavingDevices
 		switch byCommand := s.stops.hear(event); {
 		case byCommand, event == libvirt.GuestStopped && s.performing == nil:
 			k.keepSuspended(s)
@@ -81,7 +96,7 @@ func (k *domainKeeper) askWhoStopped(s *sending, domain virt.Domain) {
 
 // keepSuspended records that an operator has suspended the guest, and aborts the attempt. The caller holds the lock.
 func (k *domainKeeper) keepSuspended(s *sending) {
-	if s.suspended || s.stops.guestEnded || k.stoppedGuest || k.note.Gate != fleet.Running {
+	if s.suspended || s.stops.guestEnded || k.stoppedGuest || k.note.Owed.Stopped || k.note.Gate != fleet.Running {
 		return
 	}
 	s.suspended = true

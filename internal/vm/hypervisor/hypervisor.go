@@ -58,6 +58,10 @@ type Machine struct {
 
 	// Reexport is the keeper's. See Exporter.
 	Reexport func() `json:"-"`
+
+	// NotePowerOff is the keeper's too, or nil. A driver calls it before it ends the hypervisor of a
+	// guest that has shut down, since nothing would be left to tell the next keeper why.
+	NotePowerOff func() `json:"-"`
 }
 
 // OpenMemory returns the memory that the copy is to run on.
@@ -184,13 +188,13 @@ func NewStateFile() (*os.File, error) {
 	return os.NewFile(uintptr(fd), "devices"), nil
 }
 
-// usualStateSize holds the device state of a guest with a few vCPUs, which takes about 330 kB.
-const usualStateSize = 512 << 10
+// UsualStateSize holds the device state of a guest with a few vCPUs, which takes about 330 kB.
+const UsualStateSize = 512 << 10
 
 // NewStateBuffer returns an empty buffer for device state. It has been touched, since its page faults
 // would take half a millisecond of the pause.
 func NewStateBuffer() []byte {
-	buffer := make([]byte, usualStateSize)
+	buffer := make([]byte, UsualStateSize)
 	for at := 0; at < len(buffer); at += fleet.PageSize {
 		buffer[at] = 1
 	}

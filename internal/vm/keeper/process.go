@@ -118,7 +118,7 @@ func (k *keeper) start(o order, files []*os.File) (err error) {
 	if k.saved.store, err = ipc.NewDescriptorStore(); err != nil {
 		return err
 	}
-	k.machine.Store, k.machine.Reexport = k.saved.store.File(), k.reexport
+	k.machine.Store, k.machine.Reexport, k.machine.NotePowerOff = k.saved.store.File(), k.reexport, k.notePowerOff
 	k.gate, k.seenRunning = gate{state: fleet.Staged, label: o.Label}, !o.Machine.Staged
 	if err := k.watchSelf(); err != nil {
 		return err

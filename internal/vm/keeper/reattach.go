@@ -209,7 +209,7 @@ func (k *keeper) reattachDriver(at storeAddress) error {
 	} else if err != nil {
 		return err
 	}
-	k.machine.TAP, k.machine.Reexport = files.File(e.TAP, "tap"), k.reexport
+	k.machine.TAP, k.machine.Reexport, k.machine.NotePowerOff = files.File(e.TAP, "tap"), k.reexport, k.notePowerOff
 	if k.listener, err = listen(k.order); err != nil {
 		return err
 	}

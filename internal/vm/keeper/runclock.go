@@ -27,3 +27,11 @@ func (c *RunClock) PausedFor(pausedAt time.Time) (took time.Duration, over bool)
 	}
 	return time.Since(pausedAt), since != nil
 }
+
+// RunningFor is zero unless the guest is known to run. It does not ask the keeper.
+func (c *RunClock) RunningFor() time.Duration {
+	if since := c.since.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}

@@ -2,19 +2,15 @@ package keeper
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // hostShutdownSignal tells a keeper that its host is shutting down. systemd sends it to the
@@ -112,57 +108,16 @@ func watchForHostShutdown() (fd int, err error) {
 
 // wasShutDown reports whether a copy that has ended by itself was meant to, and did not die.
 func (k *keeper) wasShutDown() bool {
-	mayHaveRun := k.gate.state == fleet.Running || k.gate.state == fleet.Paused
-	return mayHaveRun && (k.shutdown.cut || k.driver.PoweredOff())
+	return k.mayHaveRun() && (k.shutdown.cut || k.driver.PoweredOff())
 }
 
-// A StopNote is what a keeper leaves of a VM that was shut down, for an agent to tell the
-// ledger. It is on the host's disk, because the host may be about to lose power.
-type StopNote struct {
-	Spec  fleet.Spec `json:"spec"`
-	Label []byte     `json:"label"`
+func (k *keeper) mayHaveRun() bool {
+	return k.gate.state == fleet.Running || k.gate.state == fleet.Paused
 }
 
-// StopNotes is a directory of StopNotes, one at most for each VM. If it is empty, none are kept.
-type StopNotes string
-
-const stopNoteSuffix = ".stopped"
-
-func (dir StopNotes) path(vm string) string { return filepath.Join(string(dir), vm+stopNoteSuffix) }
-
-// Write replaces the note of a VM.
-func (dir StopNotes) Write(note StopNote) error {
-	text, err := json.Marshal(note)
-	if err != nil || dir == "" {
-		return err
+// notePowerOff leaves the StopNote while the hypervisor still shows that its guest has shut down.
+func (k *keeper) notePowerOff() {
+	if k.mayHaveRun() {
+		_ = k.noteStop() // the keeper tries again as it exits, and reports that failure
 	}
-	if err := durable.MkdirAll(string(dir), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(dir.path(note.Spec.Name), text)
-}
-
-// VMs names the VMs that have a note.
-func (dir StopNotes) VMs() (names []string) {
-	files, _ := os.ReadDir(string(dir)) // which does not exist until the first note
-	for _, file := range files {
-		if name, isNote := strings.CutSuffix(file.Name(), stopNoteSuffix); isNote {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// Read returns a VM's note, and reports whether there is one that can be read.
-func (dir StopNotes) Read(vm string) (note StopNote, found bool) {
-	text, err := os.ReadFile(dir.path(vm))
-	return note, dir != "" && err == nil && json.Unmarshal(text, &note) == nil
-}
-
-// Remove removes a VM's note, if it has one.
-func (dir StopNotes) Remove(vm string) error {
-	if _, err := os.Lstat(dir.path(vm)); err != nil || dir == "" {
-		return nil
-	}
-	return durable.Remove(dir.path(vm))
 }

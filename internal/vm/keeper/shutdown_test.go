@@ -69,7 +69,8 @@ func TestQEMUsGuestUsesItsConsoleAndObeysItsPowerButton(t *testing.T) {
 	}
 }
 
-func TestQEMUsGuestThatPowersOffBetweenTwoKeepersLeavesANote(t *testing.T) {
+// poweringOff is a guest that prints a prompt, and powers off once its counter is P.
+func poweringOff(t *testing.T) fleet.Spec {
 	spec := counting(t)
 	disk := must.Get(os.OpenFile(spec.Guest.Disk, os.O_WRONLY, 0))
 	defer disk.Close()
@@ -80,6 +81,27 @@ func TestQEMUsGuestThatPowersOffBetweenTwoKeepersLeavesANote(t *testing.T) {
 		0xba, 0x04, 0x06, 0xb8, 0x00, 0x20, 0xef, // power off
 		0xf4, // hlt
 	}))
+	return spec
+}
+
+// Bug 1423. The keeper may die at any instant, and then only the note says why QEMU has gone.
+func TestQEMUOutlastsItsGuestUntilTheShutdownIsNoted(t *testing.T) {
+	spec := poweringOff(t)
+	r := start(t, spec, false)
+	r.awaitConsole(">")
+	qemu := must.Get(unix.PidfdOpen(r.Memory().Pid, 0))
+	defer unix.Close(qemu)
+	ram := must.Get(os.OpenFile(fmt.Sprint("/proc/self/fd/", r.Memory().File.Fd()), os.O_WRONLY, 0))
+	defer ram.Close()
+	must.Get(ram.WriteAt([]byte("P"), counterPage*int64(fleet.PageSize)))
+	ipc.AwaitFor(qemu, testTimeout)
+	if _, noted := r.config.StopNotes.Read(spec.Name); !noted {
+		t.Error("QEMU has exited, and there is no note")
+	}
+}
+
+func TestQEMUsGuestThatPowersOffBetweenTwoKeepersLeavesANote(t *testing.T) {
+	spec := poweringOff(t)
 	r := start(t, spec, false)
 	r.awaitConsole(">")
 	pid, keeper := r.Memory().Pid, must.Get(unix.Dup(ipc.Descriptor(r.keeper)))

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// Stops is every place that may have a VM's StopNote. The first is on the host's disk. If that is full
-// or has failed, the keepers' own directory takes the note, and keeps it for as long as the host is up.
+// Stops is every place that may have a VM's StopNote. The first is on the host's disk. If that has
+// failed or has no room, the keepers' own directory takes the note, and keeps it for as long as the host is up.
 type Stops []StopNotes
 
 // Stops returns where the host's keepers leave their notes.

@@ -77,6 +77,25 @@ func (a Adoptions) Confirm(domain Marker) error {
 // Hold undoes Confirm.
 func (a Adoptions) Hold(id string) error { return a.confirmed.Remove(id) }
 
+const ranSuffix = ".ran"
+
+// NoteRun says that the domain is running here. The note ends when the host loses power.
+func (a Adoptions) NoteRun(id string) error {
+	if a.confirmed == "" {
+		return nil
+	}
+	return os.WriteFile(a.confirmed.path(id+ranSuffix), nil, 0o600)
+}
+
+// ForgetRun comes before Ferry itself ends or undefines the domain.
+func (a Adoptions) ForgetRun(id string) error { return a.confirmed.Remove(id + ranSuffix) }
+
+// RanHere reports whether NoteRun still holds, so that somebody else is behind the domain's end.
+func (a Adoptions) RanHere(id string) bool {
+	_, err := os.Stat(a.confirmed.path(id + ranSuffix))
+	return a.confirmed != "" && err == nil
+}
+
 // TakeDeferred reports whether the hook has refused to start the domain, and forgets that.
 func (a Adoptions) TakeDeferred(id string) bool {
 	return a.deferred != "" && os.Remove(a.deferred.path(id)) == nil
@@ -88,7 +107,7 @@ func (a Adoptions) Remove(id string) error {
 	if err := removeImageLog(a.imageLog(id), nil); err != nil {
 		return err
 	}
-	return errors.Join(a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id), a.adopted.Remove(id+imagesSuffix), a.confirmed.Remove(id+markedSuffix), a.Hold(id))
+	return errors.Join(a.NoteStays(id, false), a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id+recordsSuffix), a.adopted.Remove(id), a.adopted.Remove(id+imagesSuffix), a.confirmed.Remove(id+markedSuffix), a.ForgetRun(id), a.Hold(id))
 }
 
 // logSuffix names the file that tells the hook where a domain's ImageLog is. The file is empty if

@@ -25,21 +25,53 @@ func (r Recorder) CheckStart(domain Marker, definition string) error {
 	return r.check(domain, definition, true)
 }
 
+// CheckStartElsewhere is CheckStart for a start by hand on another host. It sets no image aside.
+func (r Recorder) CheckStartElsewhere(domain Marker, definition string) error {
+	last, err := r.lastOf(domain)
+	if last != nil {
+		_, err = r.judge(last, definition, true)
+	}
+	return err
+}
+
+// lastOf returns nil if the domain has no record.
+func (r Recorder) lastOf(domain Marker) (*lastImages, error) {
+	last, err := r.note(domain, nil, nil)
+	if last == nil && err != nil { // a drive that is too full for the record keeps no domain off
+		return nil, fmt.Errorf("cannot tell which images the guest wrote last: %w", err)
+	}
+	return last, nil
+}
+
 func (r Recorder) check(domain Marker, definition string, takesForeign bool) error {
-	next, err := Parse(definition)
-	if err != nil {
+	last, err := r.lastOf(domain)
+	if last == nil {
 		return err
 	}
-	last, err := r.note(domain, nil) // a drive that is too full for the record keeps no domain off
+	setAside, err := r.judge(last, definition, takesForeign)
+	if setAside != nil {
+		history := setAside()
+		_, _ = r.update(domain.UUID, func(old *lastImages) (*lastImages, error) { // or else the run's first new image ends what was aside
+			if old == nil || old.Run != last.Run {
+				return nil, nil
+			}
+			old.History = history
+			return old, nil
+		})
+	}
+	return err
+}
+
+// judge holds a definition to a record. If it takes a foreign image, setAside gives the history for that boot.
+func (r Recorder) judge(last *lastImages, definition string, takesForeign bool) (setAside func() History, err error) {
+	next, err := Parse(definition)
 	switch {
-	case last == nil && err != nil:
-		return fmt.Errorf("cannot tell which images the guest wrote last: %w", err)
-	case last == nil:
-		return nil
+	case err != nil:
+		return nil, err
 	case last.Doubt == endedInPivot:
-		return errors.New("the domain ended in the pivot of a block job, so either image may have the guest's last writes")
+		return nil, errors.New("the domain ended in the pivot of a block job, so either image may have the guest's last writes")
 	case last.Doubt == endedUnseen:
-		return errors.New("the domain's definition changed just before its host lost power, as in a snapshot, so the guest's last writes may be in an image that Ferry has not seen")
+		return nil, errors.New("the domain was changed just before its host lost power, as in a snapshot, so the guest's last writes may be in an image that Ferry has not seen")
 	}
 	b := boot{lastImages: last, takesForeign: takesForeign}
 	for _, drive := range next.xml.Devices.Disks {
@@ -47,7 +79,11 @@ func (r Recorder) check(domain Marker, definition string, takesForeign bool) err
 			b.disks = append(b.disks, bootDisk{drive.Target.Dev, layers, keepsWrites(drive)})
 		}
 	}
-	return b.check()
+	unmatched, spare, err := b.check()
+	if err == nil && takesForeign && len(spare) > 0 {
+		setAside = func() History { return b.setAside(unmatched, spare) }
+	}
+	return setAside, err
 }
 
 // Overrule says how to boot a domain that CheckBoot refuses, even while Ferry is down.
@@ -78,9 +114,9 @@ type bootDisk struct {
 	keepsWrites bool
 }
 
-func (b boot) check() error {
-	var unmatched []lastDisk
-	spare := slices.Clone(b.disks)
+// check also returns the recorded disks that the boot drops, and its own that are new.
+func (b boot) check() (unmatched []lastDisk, spare []bootDisk, err error) {
+	spare = slices.Clone(b.disks)
 	for _, was := range b.Disks {
 		i := slices.IndexFunc(spare, func(d bootDisk) bool { return b.continues(d, was) })
 		if i < 0 {
@@ -88,7 +124,7 @@ func (b boot) check() error {
 			continue
 		}
 		if err := b.checkFiles(spare[i], was); err != nil {
-			return err
+			return nil, nil, err
 		}
 		spare = slices.Delete(spare, i, i+1)
 	}
@@ -96,12 +132,12 @@ func (b boot) check() error {
 	for _, was := range unmatched {
 		for _, d := range spare {
 			if b.mayBeOlderState(d, was) {
-				return fmt.Errorf("its next boot would open %s, but the guest last wrote %s to %s; name that image in its definition",
-					d.layers[0].Name, was.Target, was.Images[0].Name)
+				return nil, nil, fmt.Errorf("its next boot would open %s, but the guest last wrote %s to %s; name that image in its definition",
+					d.layers[0], was.Target, was.Images[0].layer)
 			}
 		}
 	}
-	return nil
+	return unmatched, spare, nil
 }
 
 // mayBeOlderState reports whether a disk that continues none could be an older state of one that is gone.
@@ -110,20 +146,20 @@ func (b boot) mayBeOlderState(d bootDisk, gone lastDisk) bool {
 	case slices.ContainsFunc(gone.Images, func(image lastImage) bool { return b.names(d.layers[0], image) }):
 		return true
 	case d.target == gone.Target:
-		return !b.takesForeign || !b.isForeign(d)
+		return !b.takesForeign || !b.isForeign(d, gone)
 	}
-	return d.keepsWrites && !b.isForeign(d) // an old definition may have had the disk on another bus
+	return d.keepsWrites && !b.isForeign(d, gone) // an old definition may have had the disk on another bus
 }
 
-// isForeign reports whether the record knows every image that the domain has had, and a disk has none of them.
-func (b boot) isForeign(d bootDisk) bool {
+// isForeign reports whether the record knows every image that the domain has had, and a disk has none that may have a later state.
+func (b boot) isForeign(d bootDisk, gone lastDisk) bool {
 	isKnown := func(l layer) bool {
 		hasIt := func(was lastDisk) bool {
 			return slices.ContainsFunc(was.Images, func(image lastImage) bool { return b.names(l, image) })
 		}
-		return slices.Contains(b.Former, l.Name) || slices.ContainsFunc(b.Disks, hasIt)
+		return b.hasHad(l) || slices.ContainsFunc(b.Disks, hasIt)
 	}
-	return b.Unswitched && !slices.ContainsFunc(d.layers, isKnown)
+	return b.isWhole() && (!slices.ContainsFunc(d.layers, isKnown) || b.isAside(d, gone))
 }
 
 // continues reports whether a disk shows the guest what it last wrote, if the files are still the same.
@@ -160,7 +196,7 @@ func (b boot) addsNothing(overlay, base lastImage) bool {
 
 // names reports whether a layer is an image of the record: by the same name, through a link, or after a rename.
 func (b boot) names(l layer, image lastImage) bool {
-	if l.Name == image.Name {
+	if l.isAt(image.layer) || b.hasNewMonitors(l, image) {
 		return true
 	}
 	now, err := b.sight(l.Path)

@@ -18,13 +18,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/mayuse"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // This file checks that what a domain needs for itself alone is free on its next host.
-
-// sharedCPUs is the entry of domains-may-use that lets domains be pinned to the same CPUs.
-const sharedCPUs = "shared-cpus"
 
 // claims are what a domain's definitions take from the other domains of a host.
 type claims struct {
@@ -123,10 +121,10 @@ func (c *claims) noteDevice(p vet.Part) {
 
 // collision says why two domains cannot be on one host, or returns nil.
 func (c claims) collision(other claims, rules vet.Rules) error {
-	if !slices.Contains(rules.Allowed, sharedCPUs) {
+	if !slices.Contains(rules.Allowed, mayuse.SharedCPUs) {
 		if cpus := append(common(c.dedicated, other.pinned), common(c.pinned, other.dedicated)...); len(cpus) > 0 {
 			return fmt.Errorf("both %s and %s would be pinned to its CPU %d; pin one elsewhere with `virsh vcpupin --live --config`, "+
-				"or add %q to domains-may-use in this agent's configuration", c.domain, other.domain, cpus[0], sharedCPUs)
+				"or run `ferry allow %s`", c.domain, other.domain, cpus[0], mayuse.SharedCPUs)
 		}
 	}
 	for _, port := range c.ports {

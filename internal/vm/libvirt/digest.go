@@ -11,12 +11,17 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file tells whether two hosts' copies of a read-only image have the same contents.
 
 // largestHashedHoles take a second or two to hash.
 const largestHashedHoles = 1 << 30
+
+// largestWholeSample is how much data a host reads of a shared image after each touch. It is a guess.
+const largestWholeSample = 256 << 20
 
 // sparseKind begins a digest that leaves out zeros. Any other is the plain SHA-256, which is all that the last release knows.
 const sparseKind = "sparse-"
@@ -35,14 +40,11 @@ func (u User) digest(path, dir string) (string, error) {
 
 // digestLike returns a digest of the same kind as another. That is kept in dir until the image changes, since reading it can take minutes.
 func (u User) digestLike(other, path, dir string) (string, error) {
-	kind, read := "", func(to io.Writer, image *os.File, _ int64) error {
-		_, err := io.Copy(to, image)
-		return err
-	}
+	kind, read := "", disk.CopyWhole
 	if strings.HasPrefix(other, sparseKind) {
 		kind, read = sparseKind, copyWithoutZeros
 	} else if strings.HasPrefix(other, sampleKind) {
-		kind, read = sampleKind, copySample
+		kind, read = sampleKind, disk.CopySample
 	}
 	image, err := u.open(path)
 	if err != nil {
@@ -77,16 +79,12 @@ func (u User) digestLike(other, path, dir string) (string, error) {
 	return digest, nil
 }
 
-// copySample writes 4 MiB of an image, or all of a smaller one.
-func copySample(to io.Writer, image *os.File, size int64) error {
-	const blocks, blockSize = 64, 64 << 10 // which every host must agree on
-	for i := range int64(blocks) {
-		offset := max(i*blockSize, (size-blockSize)/(blocks-1)*i)
-		if _, err := io.Copy(to, io.NewSectionReader(image, offset, blockSize)); err != nil {
-			return err
-		}
+// sample is what tells a shared image that has been touched from one that has been written. It covers all of a small image.
+func (u User) sample(path, dir string) (string, error) {
+	if stat, err := u.stat(path); err == nil && stat.Size <= largestHashedHoles && stat.Blocks*512 <= largestWholeSample {
+		return u.digestLike(sparseKind, path, dir)
 	}
-	return nil
+	return u.digestLike(sampleKind, path, dir)
 }
 
 // isMerelyTouched reports whether a shared image, whose time stamp is not the one in f, still has f's sample.

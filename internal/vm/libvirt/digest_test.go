@@ -41,3 +41,19 @@ func TestSparseImagesAreComparedByTheirDataAlone(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1407.
+func TestAnyWriteToASmallBaseIsNoTouch(t *testing.T) {
+	dir := t.TempDir()
+	base := must.Get(os.Create(filepath.Join(dir, "base")))
+	defer base.Close()
+	must.Do(t, base.Truncate(512<<20))
+	saved := File{Path: base.Name(), Sample: must.Get(User{}.sample(base.Name(), t.TempDir()))}
+	if !(User{}).isMerelyTouched(saved, t.TempDir()) {
+		t.Error("the base differs from itself")
+	}
+	must.Get(base.WriteAt([]byte("new"), 100<<10))
+	if (User{}).isMerelyTouched(saved, t.TempDir()) {
+		t.Error("a write passes for a touch")
+	}
+}

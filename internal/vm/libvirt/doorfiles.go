@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
@@ -132,19 +133,29 @@ func (d Door) Counted(id string, order Order) int64 {
 	return 0
 }
 
-// NoteStays says whether the ledger's copy of a domain's definition lets no other host boot it.
-// A change to such a domain needs no intent.
-func (d Door) NoteStays(id string, stays bool) error {
-	if !stays {
-		return os.RemoveAll(d.Path(id + ".stays"))
+const staysSuffix = ".stays"
+
+// NoteStays says whether the ledger's copy of a domain's definition lets no other host boot it
+// without an operator's word. A change to such a domain needs no intent. The note outlasts a reboot.
+func (a Adoptions) NoteStays(id string, stays bool) error {
+	switch {
+	case stays == a.Stays(id):
+		return nil
+	case stays:
+		return durable.WriteFile(a.adopted.path(id+staysSuffix), nil)
 	}
-	return os.WriteFile(d.Path(id+".stays"), nil, 0o600)
+	return a.adopted.Remove(id + staysSuffix)
 }
 
 // Stays returns what NoteStays was last given.
-func (d Door) Stays(id string) bool {
-	_, err := os.Stat(d.Path(id + ".stays"))
+func (a Adoptions) Stays(id string) bool {
+	_, err := os.Stat(a.adopted.path(id + staysSuffix))
 	return err == nil
+}
+
+// Stays reports whether no other host could boot a domain from p, unless an operator vouches for p with --new-disk.
+func (p Portable) Stays(d *Definition) bool {
+	return !p.Transient && (len(p.LocalFiles) > 0 || d.writesDisks() && p.Log.Mark == "")
 }
 
 // VoidLog deletes what vouches for a domain's saved definition on shared storage: its Revision, and

@@ -47,6 +47,7 @@ const (
 	DeviceUnplugged    QEMUEvent = "DEVICE_DELETED"
 	PassBegan          QEMUEvent = "MIGRATION_PASS"
 	SwitchingOver      QEMUEvent = "MIGRATION pre-switchover"
+	SavingDevices      QEMUEvent = "MIGRATION device"
 	MigrationCompleted QEMUEvent = "MIGRATION completed"
 	MigrationFailed    QEMUEvent = "MIGRATION failed"
 	MigrationCancelled QEMUEvent = "MIGRATION cancelled"
@@ -121,12 +122,20 @@ func (c *Conn) askQEMU(domain virt.Domain, question string, result any) error {
 	if err != nil {
 		return err
 	}
-	var answer struct{ Return json.RawMessage }
-	if json.Unmarshal([]byte(text), &answer) != nil || json.Unmarshal(answer.Return, result) != nil {
-		return fmt.Errorf("the QEMU of %s answers %s with %.200s", domain.Name, question, text)
+	var answer struct {
+		Return json.RawMessage
+		Error  struct{ Class string }
 	}
-	return nil
+	if json.Unmarshal([]byte(text), &answer) == nil && json.Unmarshal(answer.Return, result) == nil {
+		return nil
+	}
+	if answer.Error.Class == "CommandNotFound" {
+		return fmt.Errorf("the QEMU of %s %w %s", domain.Name, errLacksCommand, question)
+	}
+	return fmt.Errorf("the QEMU of %s answers %s with %.200s", domain.Name, question, text)
 }
+
+var errLacksCommand = errors.New("lacks the command")
 
 // These are from libvirt's protocol too.
 const (

@@ -3,6 +3,7 @@ package libvirt
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -26,4 +27,23 @@ func (c *Conn) IsFrozen(domain virt.Domain) (bool, error) {
 	}
 	var answer struct{ Return string }
 	return len(text) > 0 && json.Unmarshal([]byte(text[0]), &answer) == nil && answer.Return == "frozen", nil
+}
+
+func (d Daemon) freezeFile(domain Marker) string { return d.Door().Path(domain.UUID + ".freeze") }
+
+// NoteFreeze records that a call on this host has frozen the guest's file systems. The file's size,
+// which needs no room, is the process id of the domain's QEMU.
+func (d Daemon) NoteFreeze(domain Marker) error {
+	pid, err := d.Pid(domain.Name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(d.freezeFile(domain), nil, 0o600), os.Truncate(d.freezeFile(domain), int64(pid)))
+}
+
+// WasFrozenHere reports whether NoteFreeze has been called since the domain's QEMU started.
+func (d Daemon) WasFrozenHere(domain Marker) bool {
+	pid, _ := d.Pid(domain.Name) // the domain may have ended
+	file, err := os.Stat(d.freezeFile(domain))
+	return err == nil && file.Size() == int64(pid)
 }

@@ -77,6 +77,7 @@ type Marker struct {
 
 	// Replaced is a definition of the same UUID that this host had before the move. It comes back if the domain does not stay.
 	Replaced              string `json:"replaced,omitzero"`
+	ReplacedRecords       string `json:"replaced_records,omitzero"` // as JSON
 	ReplacedAutostart     bool   `json:"replaced_autostart,omitzero"`
 	ReplacedAutostartOnce bool   `json:"replaced_autostart_once,omitzero"`
 }

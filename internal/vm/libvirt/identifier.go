@@ -54,7 +54,7 @@ func (i *identifier) disks(drives []libvirtxml.DomainDisk, layersOf func(libvirt
 
 func (i *identifier) identify(l layer) lastImage {
 	image := lastImage{layer: l}
-	at := slices.IndexFunc(i.known, func(k lastImage) bool { return k.Name == l.Name && (k.Index == l.Index || l.Index == 0) })
+	at := slices.IndexFunc(i.known, func(k lastImage) bool { return k.String() == l.String() && (k.Index == l.Index || l.Index == 0) })
 	if at >= 0 {
 		image = i.known[at]
 	}

@@ -28,6 +28,7 @@ type imageWalk struct {
 	aliases  map[string]string // as in an Origin
 	failures []error
 	shares   disk.Shares // the files on those of them that have stalled are passed over
+	unread   []string    // the qcow2 images there, whose backing files are therefore unknown
 }
 
 // imagesOf lists a definition's disks, their backing files and their data files. After an error it
@@ -64,7 +65,10 @@ func (w *imageWalk) follow(drive libvirtxml.DomainDisk) error {
 		case named != nil:
 			name, err = w.host.conn.pathOf(named.Source)
 			isQcow2, named = named.Format != nil && named.Format.Type == "qcow2", named.BackingStore
-		case isQcow2 && !w.shares.Stalls(name):
+		case isQcow2 && w.shares.Stalls(name):
+			w.unread = append(w.unread, name)
+			return nil
+		case isQcow2:
 			var format disk.Format
 			name, format, _, err = w.host.backingName(name)
 			isQcow2 = format == disk.Qcow2
@@ -177,6 +181,7 @@ func (r *Reception) checkImages(c *Conn, source Origin) error {
 		_, err := host.user.stat(path)
 		return errors.Is(err, os.ErrNotExist)
 	}
+	source.Images = source.realImages()
 	if err := cmp.Or(host.vetFiles(r.Rules, source.Images), c.checkVolumes(source)); err != nil {
 		return err
 	}

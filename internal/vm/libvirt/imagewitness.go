@@ -35,6 +35,11 @@ func (d Daemon) imagesInUse(name string) (images []string, err error) {
 				Dev    string `xml:"dev,attr"`
 				Name   string `xml:"name,attr"`
 				Volume string `xml:"volume,attr"`
+				Hosts  []struct {
+					Name   string `xml:"name,attr"`
+					Port   string `xml:"port,attr"`
+					Socket string `xml:"socket,attr"`
+				} `xml:"host"`
 			} `xml:"source"`
 		} `xml:"domain>devices>disk"`
 	}

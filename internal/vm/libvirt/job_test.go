@@ -29,7 +29,7 @@ func TestFinishIsUnheardOnlyIfTheDaemonHasNotReadIt(t *testing.T) {
 				}()
 				c := must.Get(daemon.Dial(t.Context()))
 				c.ConnectGetLibVersion()
-				if err := c.Finish(Handle("db", "")); err == nil || errors.Is(err, ErrUnheard) != test.unheard {
+				if err := c.Finish(Handle("db", ""), false); err == nil || errors.Is(err, ErrUnheard) != test.unheard {
 					t.Fatalf("Finish says %v", err)
 				}
 				c.Close()

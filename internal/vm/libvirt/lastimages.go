@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"encoding/xml"
 	"errors"
@@ -36,24 +37,29 @@ type lastImages struct {
 	Ended   time.Time  `json:"ended_at,omitzero"` // or when Ferry learned of that
 	Doubt   doubt      `json:"doubt,omitzero"`
 
-	// Unswitched means that no run is known to have left an image behind, as a block copy or a commit does.
-	Unswitched bool `json:"unswitched,omitzero"`
+	History History `json:"history,omitzero"`
 
-	// Former names the top images of earlier runs. It is kept only while Unswitched holds.
-	Former []string `json:"former,omitzero"`
+	// The daemon has Numbered the run's images from 1. Each up to Counted is in the History, or is none that the guest wrote.
+	Numbered uint `json:"numbered,omitzero"`
+	Counted  uint `json:"counted,omitzero"`
+
+	// Switching has a token for each call through the door that may be giving the guest another image. Pivoting is for a block job that is.
+	Switching []string `json:"switching,omitzero"`
+	Pivoting  bool     `json:"pivoting,omitzero"`
 }
 
 func (l *lastImages) hasEnded() bool { return !l.Ended.IsZero() }
 
-func (l *lastImages) withTops() []string {
-	if !l.Unswitched {
-		return nil
-	}
-	names := slices.Clone(l.Former)
-	for _, d := range l.Disks {
-		names = append(names, d.Images[0].Name)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+// isWhole reports whether the History has this run's images too.
+func (l *lastImages) isWhole() bool {
+	return l.History.Whole && l.Counted >= l.Numbered && l.Doubt != endedUnseen
+}
+
+// history is for the next run.
+func (l *lastImages) history() History {
+	h := l.History
+	h.Whole = l.isWhole()
+	return h
 }
 
 // A doubt says why the guest may have gone on to images that the record lacks.
@@ -159,7 +165,7 @@ type run struct {
 	State  string            `xml:"state,attr"`
 	Domain libvirtxml.Domain `xml:"domain"`
 	Opened struct {
-		Count int `xml:"index,attr"`
+		Count uint `xml:"index,attr"`
 	} `xml:"nodename"`
 }
 
@@ -178,26 +184,40 @@ func (r Recorder) edition(name string) (Edition, error) {
 	return editionOfFile(root + definitionFile(name)), err
 }
 
-// hasAllItsImages reports whether a run still uses every image that the daemon has numbered for it.
-func (r Recorder) hasAllItsImages(n *run) bool {
-	used := 0
-	for _, drive := range n.Domain.Devices.Disks {
+// remember adds a run's images to the History, with those to which its block jobs are copying.
+func (r Recorder) remember(now *lastImages, drives []libvirtxml.DomainDisk) {
+	var images []lastImage
+	for _, d := range now.Disks {
+		images = append(images, d.Images...)
+	}
+	seen := map[uint]bool{}
+	for _, drive := range drives {
 		layers, _ := r.Daemon.namedLayers(drive)
-		if used += len(layers); len(layers) == 0 && drive.Source != nil && drive.Source.Index != 0 {
-			used++ // an empty drive has a number too
+		if m := drive.Mirror; m != nil {
+			targets, _ := r.Daemon.namedLayers(libvirtxml.DomainDisk{Source: m.Source, BackingStore: m.BackingStore})
+			for _, target := range targets {
+				layers, images = append(layers, target), append(images, lastImage{layer: target})
+			}
+		}
+		for _, l := range layers {
+			seen[l.Index] = true
+		}
+		if drive.Source != nil {
+			seen[drive.Source.Index] = true // an empty drive has a number too
 		}
 	}
-	return used >= n.Opened.Count
+	for now.History = now.History.with(images); seen[now.Counted+1]; {
+		now.Counted++
+	}
 }
 
-// EveryImage names the top images of all a domain's runs, for its next host. It returns nil if the
-// domain may have had others.
-func (r Recorder) EveryImage(domain Marker) []string {
-	last, _ := r.note(domain, nil) // without a record, that is not known
+// History returns a domain's, for its next host.
+func (r Recorder) History(domain Marker) History {
+	last, _ := r.note(domain, nil, nil) // without a record, nothing is known
 	if last == nil {
-		return nil
+		return History{}
 	}
-	return last.withTops()
+	return last.history()
 }
 
 // readRun returns nil unless the daemon has launched a QEMU for the domain, and has yet to clean up after it.
@@ -218,20 +238,52 @@ func (r Recorder) readRun(domain Marker) (*run, error) {
 
 // Note brings a domain's record up to date. It asks storage only about an image that is new.
 func (r Recorder) Note(domain Marker) error {
-	_, err := r.note(domain, nil)
+	_, err := r.note(domain, nil, nil)
 	return err
+}
+
+// NoteStart is Note for the hook, when the guest has just begun to run.
+func (r Recorder) NoteStart(domain Marker) error {
+	_, err := r.note(domain, nil, func(now *lastImages) { now.Counted = now.Numbered })
+	return err
+}
+
+// NoteCall is Note for the door, before a call that may change the domain. end is for when libvirt has answered.
+//
+// One call cannot both give the guest an image and take it away. So if the daemon has numbered an image
+// for it that neither note sees, as when the call fails, the guest has not written that image.
+func (r Recorder) NoteCall(domain Marker, switchesImages bool) (end func() error) {
+	token, run := rand.Text(), ""
+	_, _ = r.note(domain, nil, func(now *lastImages) { // end tries again
+		if run = ""; now.Counted >= now.Numbered {
+			run = now.Run
+		}
+		if switchesImages {
+			now.Switching = append(now.Switching, token)
+		}
+	})
+	return func() error {
+		_, err := r.note(domain, nil, func(now *lastImages) {
+			now.Switching = slices.DeleteFunc(now.Switching, func(other string) bool { return other == token })
+			if now.Run == run && r.Daemon.Gap() == "" {
+				now.Counted = now.Numbered
+			}
+		})
+		return err
+	}
 }
 
 // NoteEnd is Note for the hook, when QEMU has ended or has failed to start. final is the hook's input.
 func (r Recorder) NoteEnd(domain Marker, final string) error {
 	definition, err := Parse(final)
 	if err == nil {
-		_, err = r.note(domain, definition)
+		_, err = r.note(domain, definition, nil)
 	}
 	return err
 }
 
-func (r Recorder) note(domain Marker, final *Definition) (*lastImages, error) {
+// note calls amend, unless that is nil, on the record of a run that has not ended.
+func (r Recorder) note(domain Marker, final *Definition, amend func(*lastImages)) (*lastImages, error) {
 	return r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
 		edition, errEdition := r.edition(domain.Name)
 		n, err := r.readRun(domain)
@@ -241,41 +293,48 @@ func (r Recorder) note(domain Marker, final *Definition) (*lastImages, error) {
 		case n == nil:
 			return r.endUnseen(domain, old, edition), nil
 		case old == nil:
-			old = &lastImages{Unswitched: true}
+			old = &lastImages{History: History{Whole: true}}
 		case old.Run != n.name():
-			old = &lastImages{Unswitched: old.Unswitched, Former: old.withTops()}
+			old = &lastImages{History: old.history()}
 		case old.hasEnded():
 			return nil, nil
 		}
-		now := &lastImages{Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition, Former: old.Former}
-		now.Unswitched = old.Unswitched && r.hasAllItsImages(n)
-		drives, identifier := n.Domain.Devices.Disks, newIdentifier(now.User, old)
+		drives := n.Domain.Devices.Disks
+		now := &lastImages{
+			Run: n.name(), User: cmp.Or(old.User, userOf(n.Pid)), Edition: edition, History: old.History,
+			Numbered: n.Opened.Count, Counted: old.Counted, Switching: old.Switching, Pivoting: slices.ContainsFunc(drives, isPivoting),
+		}
+		identifier := newIdentifier(now.User, old)
 		if final == nil {
 			identifier.run = n
 		} else {
-			if now.Ended = time.Now(); slices.ContainsFunc(drives, isPivoting) {
+			if now.Ended = time.Now(); now.Pivoting {
 				now.Doubt = endedInPivot
 			}
 			if !slices.Equal(r.tops(drives), r.tops(final.xml.Devices.Disks)) {
-				drives, now.Unswitched = final.xml.Devices.Disks, false // the daemon has failed to save its status
+				drives, now.History.Whole = final.xml.Devices.Disks, false // the daemon has failed to save its status
 			}
 		}
 		now.Disks = identifier.disks(drives, func(drive libvirtxml.DomainDisk) []layer {
 			layers, _ := r.Daemon.namedLayers(drive)
 			return layers
 		})
+		if r.remember(now, drives); amend != nil {
+			amend(now)
+		}
 		return now, nil
 	})
 }
 
 // endUnseen closes the record of a run whose end no hook has seen, as after a power cut. Each switch
-// of images rewrites the definition, so the record is right if that is as it was.
+// of images rewrites the definition, so the record is right if that is as it was. A transient domain has
+// none, but the door notes each switch beforehand.
 func (r Recorder) endUnseen(domain Marker, last *lastImages, now Edition) *lastImages {
 	if last == nil || last.hasEnded() {
 		return nil
 	}
 	_, moving := r.Markers.Read(domain.UUID) // a move writes the definition too, and lets no switch begin
-	if last.Ended = time.Now(); last.Edition != now && !moving {
+	if last.Ended = time.Now(); last.Edition != now && !moving || len(last.Switching) > 0 || last.Pivoting {
 		last.Doubt = endedUnseen
 	}
 	return last
@@ -293,7 +352,7 @@ func keepsWrites(drive libvirtxml.DomainDisk) bool {
 func (r Recorder) tops(drives []libvirtxml.DomainDisk) (names []string) {
 	for _, drive := range drives {
 		if keepsWrites(drive) {
-			names = append(names, r.Daemon.layerOf(drive.Source, "").Name)
+			names = append(names, r.Daemon.layerOf(drive.Source, "").String())
 		}
 	}
 	return names
@@ -332,14 +391,16 @@ func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
 			}
 			return r.layersAtBoot(user, drive)
 		})
-		return &lastImages{User: user, Disks: disks, Ended: time.Now()}, nil
+		now := &lastImages{User: user, Disks: disks, Ended: time.Now(), History: cmp.Or(old, new(lastImages)).History}
+		r.remember(now, nil)
+		return now, nil
 	})
 	return err
 }
 
 // Forget empties a domain's record, because the domain has run elsewhere since, or is to have a new
-// disk. everyImage is from the last host's EveryImage. restore puts the record back, in place of any later one.
-func (r Recorder) Forget(id string, everyImage ...string) (restore func() error, err error) {
+// disk. The record keeps only that history. restore puts the record back, in place of any later one.
+func (r Recorder) Forget(id string, history History) (restore func() error, err error) {
 	if _, adopted := r.Adoptions.Find(id); !adopted {
 		return func() error { return nil }, nil
 	}
@@ -354,7 +415,7 @@ func (r Recorder) Forget(id string, everyImage ...string) (restore func() error,
 			}
 		}
 	}
-	empty, _ := json.Marshal(lastImages{Ended: time.Now(), Unswitched: len(everyImage) > 0, Former: everyImage}) // of plain fields, so it cannot fail
+	empty, _ := json.Marshal(lastImages{Ended: time.Now(), History: history}) // of plain fields, so it cannot fail
 	dropped, err := replace(empty)
 	return func() error { _, err := replace(dropped); return err }, err
 }

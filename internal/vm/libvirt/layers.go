@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
@@ -24,6 +26,43 @@ type layer struct {
 	Path  string `json:"path,omitzero"` // empty if QEMU reaches it over the network
 	Qcow2 bool   `json:"qcow2,omitzero"`
 	Index uint   `json:"index,omitzero"` // the daemon's number, which no other image of the run has
+	Plain bool   `json:"plain,omitzero"` // the guest sees its bytes as they are
+
+	// An image on the network has its Servers in order, with spaces between them, and the name of the Secret that admits QEMU.
+	Servers string `json:"servers,omitzero"`
+	Secret  string `json:"secret,omitzero"`
+}
+
+func (l layer) String() string {
+	if l.Servers == "" {
+		return l.Name
+	}
+	return l.Name + " on " + l.Servers
+}
+
+// isAt reports whether two layers have the same name, and a server in common if they have any.
+func (l layer) isAt(other layer) bool {
+	theirs := strings.Fields(other.Servers)
+	isTheirs := func(server string) bool { return slices.Contains(theirs, server) }
+	return l.Name == other.Name && (l.Servers == other.Servers || slices.ContainsFunc(strings.Fields(l.Servers), isTheirs))
+}
+
+func serversOf(source *libvirtxml.DomainDiskSourceNetwork) string {
+	var servers []string
+	for _, host := range source.Hosts {
+		servers = append(servers, cmp.Or(host.Socket, net.JoinHostPort(strings.ToLower(host.Name), host.Port)))
+	}
+	if len(servers) == 0 && source.Config != nil {
+		return source.Config.File
+	}
+	return strings.Join(slices.Sorted(slices.Values(servers)), " ")
+}
+
+func secretOf(auth *libvirtxml.DomainDiskAuth) string {
+	if auth == nil || auth.Secret == nil {
+		return ""
+	}
+	return cmp.Or(auth.Secret.UUID, auth.Secret.Usage)
 }
 
 // A fileID tells a file or a block device from any other at its path. Writes do not change it.
@@ -90,7 +129,7 @@ func (d Daemon) layerOf(source *libvirtxml.DomainDiskSource, format string) laye
 	if source == nil {
 		return layer{}
 	}
-	l := layer{Qcow2: format == string(disk.Qcow2), Index: source.Index}
+	l := layer{Qcow2: format == string(disk.Qcow2), Index: source.Index, Plain: format == string(disk.Raw) && source.Encryption == nil && source.Slices == nil}
 	switch {
 	case source.File != nil:
 		l.Path = source.File.File
@@ -99,7 +138,7 @@ func (d Daemon) layerOf(source *libvirtxml.DomainDiskSource, format string) laye
 	case source.Volume != nil:
 		l.Name, l.Path = source.Volume.Pool+"/"+source.Volume.Volume, d.placeOf(source.Volume)
 	case source.Network != nil:
-		l.Name = source.Network.Protocol + ":" + source.Network.Name
+		l.Name, l.Servers, l.Secret = source.Network.Protocol+":"+source.Network.Name, serversOf(source.Network), secretOf(source.Network.Auth)
 	}
 	l.Name = cmp.Or(l.Name, l.Path)
 	return l
@@ -122,6 +161,7 @@ func (d Daemon) placeOf(v *volume) string {
 // that it also says that the last of them has no backing file.
 func (d Daemon) namedLayers(drive libvirtxml.DomainDisk) (layers []layer, whole bool) {
 	next, below := d.layerOf(drive.Source, cmp.Or(drive.Driver, new(libvirtxml.DomainDiskDriver)).Type), drive.BackingStore
+	next.Secret, next.Plain = cmp.Or(next.Secret, secretOf(drive.Auth)), next.Plain && drive.Encryption == nil
 	for ; next.Name != ""; below = below.BackingStore {
 		if layers = append(layers, next); below == nil {
 			return layers, false

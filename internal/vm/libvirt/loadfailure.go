@@ -17,7 +17,7 @@ import (
 // stream, and returns the reason. It looks for QEMU's own message in the domain's log, because the
 // daemon often says only that the domain no longer runs.
 func (c *Conn) LoadFailure(domain virt.Domain, rejected bool) error {
-	verdict := cmp.Or(c.Finish(domain), errors.New("its QEMU has failed"))
+	verdict := cmp.Or(c.Finish(domain, false), errors.New("its QEMU has failed"))
 	log, _ := os.ReadFile(filepath.Join("/var/log/libvirt/qemu", domain.Name+".log")) // the daemon may keep it elsewhere
 	return loadFailureIn(string(log), verdict, rejected)
 }

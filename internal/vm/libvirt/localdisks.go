@@ -114,14 +114,6 @@ func (c *Conn) formatOf(d *Definition, path string) string {
 	return ""
 }
 
-// noteLocalDisks lets this connection's migration go ahead if the domain writes local files. libvirt would
-// refuse, since it does not know of the copy. The destination checks every disk that is not copied.
-func (c *Conn) noteLocalDisks(d *Definition, files []File) {
-	if slices.ContainsFunc(files, func(f File) bool { return !f.ReadOnly && d.isLocal(f) }) {
-		c.moreFlags.Store(uint32(virt.MigrateUnsafe))
-	}
-}
-
 // withCopies lets an offer name the files that its move has brought, and reads its disks by their hidden names.
 func (o Offer) withCopies(host thisHost, rules vet.Rules) (hostWithCopies, vet.Rules) {
 	for _, f := range o.Copied {

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file asks libvirt, before anything is copied, whether a domain can leave its host.
@@ -18,7 +20,7 @@ func (c *Conn) CheckMovable(domain virt.Domain, definition *Definition) error {
 	if refusal == nil {
 		refusal = c.tryBegin(domain)
 	}
-	return Obstacles(refusal, c.checkRecords(domain))
+	return Obstacles(refusal, c.checkRecords(domain, definition))
 }
 
 // tryBegin has libvirt make its own checks. It has no objection while the domain has a job, which
@@ -26,6 +28,12 @@ func (c *Conn) CheckMovable(domain virt.Domain, definition *Definition) error {
 func (c *Conn) tryBegin(domain virt.Domain) error {
 	if busy, err := c.HasJob(domain); err != nil || busy {
 		return err
+	}
+	if _, err := c.stoppedAs(domain); err != nil {
+		return err
+	}
+	if snapshots, err := c.DomainSnapshotNum(domain, 0); err != nil || snapshots > 0 { // libvirt would look no further
+		return cmp.Or(err, c.checkNoBlockJob(domain), c.checkResumedAwake(domain))
 	}
 	try := func() error {
 		if _, _, err := c.begin(domain, migration&^virt.MigrateChangeProtection); err != nil {
@@ -45,6 +53,17 @@ func (c *Conn) tryBegin(domain virt.Domain) error {
 		return blockJobError{refusal}
 	}
 	return cmp.Or(try(), err) // again, since a job may just have ended
+}
+
+func (c *Conn) checkNoBlockJob(domain virt.Domain) error {
+	jobs, err := c.blockJobs(domain)
+	refusal := fmt.Errorf("%s has a block job, which `virsh blockjob` shows", domain.Name)
+	if slices.ContainsFunc(jobs, blockJob.isAtWork) {
+		return blockJobError{refusal}
+	} else if len(jobs) > 0 {
+		return refusal
+	}
+	return err
 }
 
 // checkResumedAwake asks QEMU about a guest that has been paused and resumed. QEMU 10 leaves such a
@@ -84,15 +103,19 @@ func (c *Conn) blockJobs(domain virt.Domain) (jobs []blockJob, err error) {
 	return jobs, err
 }
 
-// checkRecords fails if libvirt keeps records of the domain that a move would not carry.
-func (c *Conn) checkRecords(domain virt.Domain) error {
-	snapshots, snapshotsErr := c.DomainSnapshotNum(domain, 0)
-	if snapshots > 0 {
-		snapshotsErr = fmt.Errorf("%s has snapshots, whose records would stay behind on its host; delete them with `virsh snapshot-delete`", domain.Name)
+// checkRecords fails if a move would leave a part of a snapshot behind.
+func (c *Conn) checkRecords(domain virt.Domain, definition *Definition) error {
+	records, err := c.Records(domain)
+	if err != nil || len(records.Snapshots) == 0 {
+		return err
 	}
-	_, checkpoints, checkpointsErr := c.DomainListAllCheckpoints(domain, 0, 0)
-	if checkpoints > 0 {
-		checkpointsErr = fmt.Errorf("%s has checkpoints, whose records a move would lose; delete them with `virsh checkpoint-delete`, and make its next backup a full one", domain.Name)
+	images, err := c.pathsOf(definition)
+	if err != nil {
+		return err
 	}
-	return Obstacles(snapshotsErr, checkpointsErr)
+	var errVariables error
+	if !slices.ContainsFunc(images, func(f File) bool { return !f.ReadOnly && definition.isLocal(f) }) { // or else the file itself is copied
+		errVariables = records.checkNoneInVariables(disk.IsLocal)
+	}
+	return Obstacles(records.checkFilesFollow(domain.Name, images), errVariables)
 }

@@ -42,6 +42,9 @@ type Needs struct {
 	Persistent    []byte `json:"persistent,omitzero"`
 	Origin        Origin `json:"origin,omitzero"`
 
+	// Abridged means that the definitions lack their descriptions and metadata.
+	Abridged bool `json:"abridged,omitzero"`
+
 	// Packed is all of the needs again, compressed, in place of large definitions. See Encode.
 	Packed []byte `json:"packed,omitzero"`
 }
@@ -51,9 +54,16 @@ type Origin struct {
 	Surroundings  Surroundings `json:"surroundings,omitzero"`
 	Listeners     Listeners    `json:"listeners,omitzero"`
 	AutostartOnce bool         `json:"autostart_once,omitzero"`
+	Records       Records      `json:"records,omitzero"`
 
-	// EveryImage is Recorder.EveryImage, in the offer of a live move.
-	EveryImage []string `json:"every_image,omitzero"`
+	// SnapshotMedia are the CDs and the like that a revert would open, and a running domain does not have open.
+	SnapshotMedia []string `json:"snapshot_media,omitzero"`
+
+	// Stopped is the state of a guest that moves while it is paused.
+	Stopped RunState `json:"stopped,omitzero"`
+
+	// History is Recorder.History, wherever the domain itself changes hosts.
+	History History `json:"history,omitzero"`
 
 	// Images are the files of the next boot that the domain does not have open, and that are not copied.
 	// Aliases leads from each other name by which that boot opens a file to the file's path.
@@ -83,11 +93,18 @@ func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persisten
 	if dedicated := claimsOf(running, persistent).dedicated; len(dedicated) > 0 {
 		o.CPUs = shapeOf(dedicated, onlineCPUs())
 	}
+	if o.Records, err = c.Records(domain); err != nil {
+		return o, err
+	}
+	o.barOlderAgents()
 	if o.AutostartOnce, err = once.get(c, domain); err != nil || running == "" {
 		return o, err
 	}
 	live, err := c.Definition(domain) // which names each TAP
 	if err != nil {
+		return o, err
+	}
+	if o.SnapshotMedia, err = c.mediaOfSnapshots(o.Records, live); err != nil {
 		return o, err
 	}
 	if o.Ports, err = portsOf(live); err != nil {
@@ -114,6 +131,11 @@ func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err e
 	}
 	if needs.Origin, err = c.originOf(domain, agent, string(needs.Running), string(needs.Persistent)); err != nil {
 		return needs, err
+	}
+	needs.Origin.Records = needs.Origin.Records.WithoutSecrets()
+	if status, _ := c.Status(domain); status == Paused { // the move itself asks QEMU
+		needs.Origin.Stopped = StoppedByCommand
+		needs.Origin.barOlderAgents()
 	}
 	files, err := c.identifyFiles(definition)
 	needs.Files, needs.ReadOnlyFiles = divide(files)

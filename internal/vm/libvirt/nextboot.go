@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
 
 // CheckNextBootHere fails if a running domain's next boot needs something that this host lacks, such
-// as a bridge that has been deleted under the guest. It makes a destination's lookups, but only
-// those whose failure is sure to stop a boot. It leaves the disks to CheckRestartable.
+// as a bridge that has been deleted under the guest. It leaves the disks to CheckRestartable.
 func (c *Conn) CheckNextBootHere(domain virt.Domain) error {
 	if active, err := c.DomainIsActive(domain); active == 0 && (err == nil || virt.IsNotFound(err)) {
 		return nil // no guest would be lost to a failed boot
@@ -19,8 +19,22 @@ func (c *Conn) CheckNextBootHere(domain virt.Domain) error {
 	if err != nil {
 		return err
 	}
+	return c.checkEssentials(text, func(dependency) bool { return false })
+}
+
+// CheckWhatSourceLacks is CheckNextBootHere for a domain that is to reboot onto this host. An admission
+// looks only for what the source has, and this looks for the rest, but for what the move will provide.
+func (c *Conn) CheckWhatSourceLacks(text string, source Surroundings, provided []string) error {
+	return c.checkEssentials(text, func(d dependency) bool {
+		_, isAdmitted := source[d.String()]
+		return isAdmitted || slices.Contains(provided, d.name)
+	})
+}
+
+// checkEssentials makes a destination's lookups, but only those whose failure is sure to stop a boot.
+func (c *Conn) checkEssentials(text string, passOver func(dependency) bool) error {
 	return c.eachDependencyOf(text, false, func(host surveyor, d dependency) error {
-		if !host.isEssential(d) {
+		if !host.isEssential(d) || passOver(d) {
 			return nil
 		}
 		found, err := host.lookUp(d)

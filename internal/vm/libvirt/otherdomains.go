@@ -51,10 +51,13 @@ func cannotTell(other string, err error) error {
 type Use struct {
 	Name, UUID string
 	File
+
+	// Unread takes the place of File for a qcow2 image whose share has stalled. Its header may name any file.
+	Unread string
 }
 
 // usesOfOthers lists those of every domain but one. Unread is for a header that could not be read, which hides the
-// files under it. An image on a share that has stalled is left out, so that it holds up no VM that has no file there.
+// files under it. An image on a share that has stalled has no File, so that it holds up no VM that has no file there.
 func (c *Conn) usesOfOthers(but virt.UUID, more ...string) (uses []Use, unread, err error) {
 	shares, err := disk.ListShares()
 	if err != nil {
@@ -63,7 +66,10 @@ func (c *Conn) usesOfOthers(but virt.UUID, more ...string) (uses []Use, unread, 
 	add := func(d *Definition) error {
 		walk, err := c.walkImages(d, shares)
 		for _, f := range walk.files {
-			uses = append(uses, Use{d.Name(), d.UUID(), f})
+			uses = append(uses, Use{Name: d.Name(), UUID: d.UUID(), File: f})
+		}
+		for _, image := range walk.unread {
+			uses = append(uses, Use{Name: d.Name(), UUID: d.UUID(), Unread: image})
 		}
 		if failure := errors.Join(slices.DeleteFunc(walk.failures, isMissing)...); failure != nil {
 			unread = cannotTell(d.Name(), failure)

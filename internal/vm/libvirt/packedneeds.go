@@ -5,27 +5,45 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"io"
+	"regexp"
 )
 
 // This file fits the Needs of a domain with large definitions into what a controller passes on.
 
-// Encode returns the needs as JSON. If that is too large it compresses them, and if that does not
-// help it leaves the definitions out, for the move alone to check.
+// Encode returns the needs as JSON. If that is too large it compresses them, and then leaves out what
+// only a move hook reads. If that does not help it leaves the definitions out, for the move alone to check.
 func (n Needs) Encode() []byte {
-	whole, _ := json.Marshal(n) // of plain fields, so it cannot fail
-	if len(whole) <= maxNeedsBytes {
-		return whole
+	text, _ := json.Marshal(n) // of plain fields, so it cannot fail
+	if len(text) > maxNeedsBytes {
+		text = n.packed()
 	}
+	if len(text) > maxNeedsBytes {
+		n.Running, n.Persistent, n.Abridged = freeText.ReplaceAll(n.Running, nil), freeText.ReplaceAll(n.Persistent, nil), true
+		text = n.packed()
+	}
+	if len(text) > maxNeedsBytes {
+		text, _ = json.Marshal(n.WithoutDefinitions())
+	}
+	return text
+}
+
+// freeText matches a domain's own description and metadata, as the daemon indents them.
+var freeText = regexp.MustCompile(`(?ms)^  <description>[^<]*</description>|^  <metadata>.*^  </metadata>`)
+
+// WithoutDefinitions returns the needs that a dry run can check without them.
+func (n Needs) WithoutDefinitions() Needs {
+	n.Running, n.Persistent, n.Origin = nil, nil, Origin{}
+	return n
+}
+
+func (n Needs) packed() []byte {
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
-	_, _ = packer.Write(whole) // a Buffer does not fail
+	_ = json.NewEncoder(packer).Encode(n) // of plain fields, and a Buffer does not fail
 	_ = packer.Close()
-	n.Running, n.Persistent, n.Origin, n.Packed = nil, nil, Origin{}, packed.Bytes()
+	n = n.WithoutDefinitions()
+	n.Packed = packed.Bytes()
 	text, _ := json.Marshal(n)
-	if len(text) > maxNeedsBytes {
-		n.Packed = nil
-		text, _ = json.Marshal(n)
-	}
 	return text
 }
 

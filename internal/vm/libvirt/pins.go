@@ -14,6 +14,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/mayuse"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/pinning"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
@@ -81,7 +82,7 @@ func (p *Pins) try(c *Conn, rules vet.Rules, offer Offer, planned []claims) (Off
 // choose leaves a domain its CPUs if they are free here and have the same shape. It also leaves it
 // CPUs of another shape, or those of a domain that is shut off, if it has no better ones.
 func (p *Pins) choose(c *Conn, rules vet.Rules, offer Offer, planned []claims) (_ Offer, err error) {
-	if offer.Origin.KeepPins || slices.Contains(rules.Allowed, sharedCPUs) {
+	if offer.Origin.KeepPins || slices.Contains(rules.Allowed, mayuse.SharedCPUs) {
 		return offer, nil
 	}
 	ours, host := claimsOf(offer.Running, offer.Persistent), onlineCPUs()

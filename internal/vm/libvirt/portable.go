@@ -46,6 +46,9 @@ type Portable struct {
 	// StaleImage is the refusal of Recorder.CheckBoot on the domain's host, if any. No host then boots it without --new-disk.
 	StaleImage string `json:"stale_image,omitzero"`
 
+	// Images is for a start by hand while the domain's host is down.
+	Images *SavedImages `json:"images,omitzero"`
+
 	// Includes is the last change through the door that the definition is known to have. Gap is
 	// Daemon.Gap: if it is set, a later change may have left no intent.
 	Includes fleet.Intent `json:"includes,omitzero"`
@@ -60,6 +63,9 @@ type Portability struct {
 	LocalTPM  bool
 	PackedTPM bool   // which it is only while the domain is shut off
 	NVRAMPath string // if that is local
+
+	// JudgedBy is the entries by which its snapshots were kept or dropped. It is nil if it has none.
+	JudgedBy *[]string
 
 	TransientTPM bool // libvirt deletes its state when the domain ends
 	Stalled      bool // a share with one of its images does not answer; only Outline tells
@@ -89,13 +95,11 @@ func (c *Conn) describeFromDaemon(domain virt.Domain) (p Portable, about Portabi
 	}
 	about.Definition, err = Parse(p.Definition)
 	saved, errSaved := c.DomainHasManagedSaveImage(domain, 0)
-	snapshots, errSnapshots := c.DomainSnapshotNum(domain, 0)
-	checkpoints, _, errCheckpoints := c.DomainListAllCheckpoints(domain, 1, 0)
-	if err := cmp.Or(err, errSaved, errSnapshots, errCheckpoints); err != nil {
+	if err := cmp.Or(err, errSaved); err != nil {
 		return p, about, err
 	}
-	if saved != 0 || snapshots > 0 || len(checkpoints) > 0 {
-		about.Loss = "its saved memory, or libvirt's records of its snapshots or checkpoints"
+	if saved != 0 {
+		about.Loss = "its saved memory"
 	}
 	about.TransientTPM = p.Transient && slices.ContainsFunc(about.xml.Devices.TPMs, func(tpm libvirtxml.DomainTPM) bool {
 		return tpm.Backend != nil && tpm.Backend.Emulator != nil && tpm.Backend.Emulator.PersistentState != "yes"
@@ -361,7 +365,7 @@ func (p Portable) AtHome() Portable {
 		}
 		return errors.Is(disk.AwaitStorage(f.Path, func() error { return unix.Access(f.Path, unix.F_OK) }), os.ErrNotExist)
 	})
-	p.Origin.Surroundings = nil
+	p.Origin.Surroundings, p.Origin.Records = nil, Records{} // see Adoptions.KeptRecords
 	return p
 }
 

@@ -28,6 +28,9 @@ type Port struct {
 	OVS    bool       `json:"ovs,omitzero"`
 	Switch Properties `json:"switch,omitzero"` // of the bridge
 
+	// Labels are the external_ids of an interface of Open vSwitch, for a move hook.
+	Labels map[string]string `json:"labels,omitempty"`
+
 	// Plain means that the bridge's name says all about the port.
 	Plain bool `json:"plain,omitzero"`
 }
@@ -66,6 +69,7 @@ func findPort(card Interface) (port Port, connected bool, err error) {
 	if plugged, found := switches.Find(card.Device); found {
 		// Open vSwitch keeps a port by its name, and libvirt may give a name of its own to another domain.
 		port.Bridge, port.OVS, port.Plain = plugged.Bridge, true, plugged.Plain && !vet.IsNamedByLibvirt(card.Device)
+		port.Labels = plugged.Labels
 		return port, true, nil
 	}
 	if link.Attrs().MasterIndex == 0 {
@@ -124,7 +128,7 @@ func checkPorts(running string, ports []Port) error {
 			how = "given routes"
 		}
 		return fmt.Errorf("nothing would connect the interface %s, which a manager has %s; "+
-			"have a move hook connect it, and write that MAC to its file `provides`", port.MAC, how)
+			"have a move hook connect it, and write that MAC to its file `provides`, as /usr/share/ferry/examples/plug-openvswitch does", port.MAC, how)
 	})
 }
 

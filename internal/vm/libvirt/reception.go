@@ -53,6 +53,7 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	}
 	needs.Files, needs.ReadOnlyFiles = slices.DeleteFunc(needs.Files, isComing), slices.DeleteFunc(needs.ReadOnlyFiles, isComing)
 	needs.Origin.forget(r.Coming)
+	needs.Origin.Surroundings = needs.Origin.Surroundings.withoutOwnDirs(r.Rules)
 	offer, err := r.Pins.try(c, r.Rules, needs.offer(), r.planned)
 	if err == nil {
 		_, _, err = r.check(c, offer, needs)
@@ -70,6 +71,9 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 		offer.Origin.forget([]string{f.Path})
 	}
 	offer, err := c.Vet(r.Rules, offer)
+	if err == nil {
+		err = MakeOwnDirs(r.Rules, offer.Origin)
+	}
 	if err != nil {
 		return offer, Disks{}, err
 	}
@@ -91,7 +95,7 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 
 // check names every reason why this host cannot run an offer that has been vetted.
 func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks Disks, err error) {
-	var runningErr, persistentErr error
+	var runningErr, persistentErr, recordsErr error
 	offer.Running, runningErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Running)
 	offer.Persistent, persistentErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Persistent)
 	for i, f := range offer.Files {
@@ -106,8 +110,10 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 	if filesErr == nil && surroundingsErr == nil {
 		filesErr = r.checkImages(c, offer.Origin)
 	}
+	offer.Origin.Records, recordsErr = r.VetRecords(c, offer.Origin, offer.Running, offer.Copied...)
 	claimed := claimsOf(offer.Running, offer.Persistent)
 	err = Obstacles(
+		cmp.Or(recordsErr, c.checkSnapshotMedia(offer.Origin)),
 		cmp.Or(runningErr, persistentErr),
 		c.checkOtherHost(platform),
 		c.checkCPU(platform),

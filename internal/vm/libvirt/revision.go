@@ -30,6 +30,12 @@ type Revision struct {
 	NVRAMModified int64     `json:"nvram_modified,omitzero"`
 }
 
+// WithoutVariables returns the Revision of a saved definition that has been given the latest UEFI variables.
+func (r Revision) WithoutVariables() Revision {
+	r.NVRAMPath, r.NVRAMModified = "", 0
+	return r
+}
+
 const (
 	revisionSuffix   = ".revision" // follows the log's path
 	maxRevisionBytes = 16 << 10
@@ -175,10 +181,10 @@ func (h thisHost) checkUnedited(log ImageLog, name string) error {
 	case errors.Is(err, os.ErrNotExist): // see EditWitness
 	case err != nil:
 		doubt = err.Error()
-	case now == log.Revision:
+	case now == log.Revision, now.WithoutVariables() == log.Revision:
 		return nil
 	}
-	return fmt.Errorf("the domain would lose its last edit: %s; bring its host back, or accept that with `ferry vm start %s --fenced --lose-state`", doubt, name)
+	return fmt.Errorf("the domain would lose its last edit: %s; `ferry vm start %s --lose-state` accepts that, with --fenced if its host is dead", doubt, name)
 }
 
 // WatchDefinitions calls changed whenever libvirt has written a definition or an autostart link, and

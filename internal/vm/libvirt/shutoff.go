@@ -64,13 +64,11 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 	definition, err := c.Definition(domain)
 	active, errActive := c.DomainIsActive(domain)
 	saved, errSaved := c.DomainHasManagedSaveImage(domain, 0)
-	snapshots, errSnapshots := c.DomainSnapshotNum(domain, 0)
-	checkpoints, _, errCheckpoints := c.DomainListAllCheckpoints(domain, 1, 0)
-	switch err := cmp.Or(err, errActive, errSaved, errSnapshots, errCheckpoints); {
+	switch err := cmp.Or(err, errActive, errSaved); {
 	case err != nil:
 		return s, err
-	case saved != 0 || snapshots > 0 || len(checkpoints) > 0:
-		return s, errors.New("the domain has saved memory, snapshots or checkpoints, which Ferry does not copy")
+	case saved != 0:
+		return s, errors.New("the domain has saved memory, which Ferry does not copy; start it, or run `virsh managedsave-remove`")
 	}
 	if err := cmp.Or(definition.CheckMovable(), c.checkNobodyElseUses(domain, files)); err != nil {
 		return s, err
@@ -78,7 +76,7 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 	if s, err = c.describeDefinition(domain, agent, files); err != nil {
 		return s, err
 	}
-	if err = c.addImages(&s.Origin, s.Definition, files); err == nil {
+	if err = cmp.Or(s.Origin.Records.checkFilesFollow(domain.Name, files), c.addImages(&s.Origin, s.Definition, files)); err == nil {
 		s.Firmware, err = c.firmwareState(definition)
 	}
 	if err == nil && active != 0 {
@@ -131,8 +129,10 @@ func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) stri
 	if _, err := c.capabilities(definition.platform()); err != nil {
 		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
 	}
+	_, errRecords := r.VetRecords(c, s.Origin, text)
 	_, err = s.Firmware.unpack(c.daemon, definition)
-	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkOwnsVariables(text), c.checkSurroundings("", text, s.Origin.Surroundings, slices.Concat(s.Origin.Images, proved)), r.checkImages(c, s.Origin))
+	s.Origin.Surroundings = s.Origin.Surroundings.withoutOwnDirs(r.Rules)
+	return text, cmp.Or(err, errRecords, checkNoSavedMemory(Offer{Persistent: text}), c.checkOwnsVariables(text), c.checkSurroundings("", text, s.Origin.Surroundings, slices.Concat(s.Origin.Images, proved)), r.checkImages(c, s.Origin))
 }
 
 // hostWithCopies reads the headers of images that do not have their names yet.

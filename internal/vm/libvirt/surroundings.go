@@ -43,6 +43,10 @@ type Properties struct {
 	OVSUplink bool   `json:"ovs_uplink,omitzero"` // the same for Open vSwitch, for which Uplink is always set
 	VLANs     bool   `json:"vlans,omitzero"`      // a bridge keeps VLANs apart
 
+	// A controller that steers Open vSwitch may make its tunnels only once the guest is there.
+	OnlyTunnels bool `json:"only_tunnels,omitzero"`
+	steered     bool
+
 	// Veths are a bridge's working ports of that type, and idleVeths the host's others.
 	Veths     []string `json:"veths,omitzero"`
 	idleVeths []string
@@ -361,7 +365,8 @@ func linkProperties(name string, asBridge bool) (p Properties, err error) {
 	device, isBridge := link.(*netlink.Bridge)
 	if !isBridge && asBridge {
 		switches, err := ovs.Read()
-		p.OVSUplink = switches.HasUplink(name, leadsOffHost)
+		uplinks := switches.UplinksOf(name, leadsOffHost)
+		p.OVSUplink, p.OnlyTunnels, p.steered = uplinks.Device || uplinks.Tunnel, uplinks.Tunnel && !uplinks.Device, uplinks.Steered
 		return p, err
 	}
 	if !isBridge {
@@ -390,7 +395,8 @@ func linkProperties(name string, asBridge bool) (p Properties, err error) {
 func (p Properties) lacksUplinkOf(theirs Properties) bool {
 	isIdleHere := func(veth string) bool { return slices.Contains(p.idleVeths, veth) }
 	hasOnlyIdleVeth := len(p.Veths) == 0 && slices.ContainsFunc(theirs.Veths, isIdleHere)
-	return !p.Uplink && (theirs.Uplink || hasOnlyIdleVeth) || theirs.OVSUplink && !p.OVSUplink
+	awaitsTunnels := theirs.OnlyTunnels && p.steered
+	return !p.Uplink && (theirs.Uplink || hasOnlyIdleVeth) || theirs.OVSUplink && !p.OVSUplink && !awaitsTunnels
 }
 
 // leadsOffHost is false of a guest's TAP, and of the veth of a container.

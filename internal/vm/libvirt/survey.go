@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -32,15 +33,26 @@ func (d Daemon) RunsGuestAgent(name string) bool {
 
 var guestAgentInStatus = regexp.MustCompile(`<target [^>]*name='org\.qemu\.guest_agent\.0' state='(\w+)'`)
 
+// MemoryOf is Definition.Memory for a running domain, and zero for any other. It reads the daemon's file.
+func (d Daemon) MemoryOf(name string) fleet.Bytes {
+	size, _ := strconv.ParseInt(d.findInStatus(name, memoryInStatus), 10, 64) // zero, if there is none
+	return fleet.Bytes(size) * fleet.KiB
+}
+
+// memoryInStatus takes the last such element at the depth of the domain's own. Its metadata come before that.
+var memoryInStatus = regexp.MustCompile(`(?s).*\n    <memory [^>]*unit='KiB'>(\d+)</memory>\n    <currentMemory `)
+
 // A Description is what there is to know of an active domain before it is adopted.
 type Description struct {
 	*Definition
 	Status Status
 	IPs    map[fleet.MAC][]netip.Addr // of IPv4
+
+	IsSuspended bool // see Conn.IsSuspended
 }
 
 // Describe returns all the domains that have a QEMU.
-func (d Daemon) Describe(ctx context.Context) (all []Description, err error) {
+func (d Daemon) Describe(ctx context.Context, markers Markers) (all []Description, err error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	c, err := d.Dial(ctx)
@@ -60,7 +72,7 @@ func (d Daemon) Describe(ctx context.Context) (all []Description, err error) {
 		if err := cmp.Or(statusErr, err); err != nil {
 			return nil, fmt.Errorf("read the definition of %s: %w", domain.Name, err)
 		}
-		all = append(all, Description{definition, status, c.addresses(domain)})
+		all = append(all, Description{definition, status, c.addresses(domain), status != Running && c.IsSuspended(domain, markers)})
 	}
 	return all, nil
 }

@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"strings"
@@ -31,6 +32,26 @@ func (a Adoptions) Transient(id string) (string, error) {
 		return "", nil
 	}
 	return string(text), err
+}
+
+const recordsSuffix = ".records"
+
+// KeepRecords notes a transient domain's records for its next boot on this host, and removes those of any other.
+// The ledger's copy may lack them, and may be from another host.
+func (a Adoptions) KeepRecords(id string, p Portable) error {
+	if !p.Transient || p.Origin.Records.IsZero() {
+		return a.adopted.Remove(id + recordsSuffix)
+	}
+	if kept, _ := a.KeptRecords(id); kept.areSame(p.Origin.Records) { // after an error, they are written again
+		return nil
+	}
+	text, _ := json.Marshal(p.Origin.Records) // of plain fields, so it cannot fail
+	return durable.WriteFile(a.adopted.path(id+recordsSuffix), text)
+}
+
+// KeptRecords returns what KeepRecords was last given.
+func (a Adoptions) KeptRecords(id string) (Records, error) {
+	return readRecords(a.adopted.path(id + recordsSuffix))
 }
 
 // withoutScratchOverlays takes a running definition. For each transient disk, that names the overlay

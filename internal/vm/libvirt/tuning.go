@@ -56,3 +56,6 @@ const maxObstaclesText = 3000
 
 // maxVeths bounds those that are reported for a bridge. An uplink is made before any container's, and so is listed first.
 const maxVeths = 8
+
+// recordTries is how often a domain's snapshots and checkpoints are read, while an operator keeps deleting them. It is a guess.
+const recordTries = 10

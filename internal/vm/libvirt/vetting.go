@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
@@ -207,4 +208,38 @@ func (thisHost) CarriesGuests(name string) bool {
 		return tunnel.FlowBased // as the forwarder's is
 	}
 	return err == nil && slices.Contains([]string{"tuntap", "macvtap", "macvlan"}, link.Type())
+}
+
+func (h thisHost) IsSpareVolumeKey(name, domain string) (bool, error) {
+	all, _, err := h.conn.ConnectListAllSecrets(1, 0)
+	if err != nil {
+		return false, err
+	}
+	var names []string
+	for _, known := range all {
+		if id := uuid.UUID(known.UUID); known.UsageID == name || isSameUUID(name, id.String()) {
+			if virt.SecretUsageType(known.UsageType) != virt.SecretUsageTypeVolume {
+				return false, nil
+			}
+			names = append(names, id.String(), known.UsageID)
+		}
+	}
+	own, err := uuid.Parse(domain)
+	if len(names) == 0 || err != nil {
+		return true, err // the check of its surroundings will miss the secret, unless a move hook defines it
+	}
+	spare := true
+	err = h.conn.eachOtherDefinition(virt.UUID(own), func(other *Definition) error {
+		text, err := other.xml.Marshal()
+		needs, errNeeds := dependenciesOf(text, true)
+		spare = spare && !slices.ContainsFunc(needs, func(d dependency) bool { return d.kind == secret && slices.Contains(names, d.name) })
+		return errors.Join(err, errNeeds)
+	})
+	return spare, err
+}
+
+// isSameUUID reads a UUID as libvirt does, which passes over dashes and spaces anywhere.
+func isSameUUID(written, id string) bool {
+	digits := func(text string) string { return strings.Join(strings.Fields(strings.ReplaceAll(text, "-", "")), "") }
+	return strings.EqualFold(digits(written), digits(id))
 }

@@ -64,12 +64,7 @@ func (r Region) MapAllocated() error {
 
 // MapSpan is MapAllocated for a span that has no holes.
 func (r Region) MapSpan(s Span) error {
-	arg := struct {
-		addresses
-		mode   uint64
-		mapped int64
-	}{addresses: r.addresses(s)}
-	if _, err := ioctl(r.Faults, ioctlUffdContinue, unsafe.Pointer(&arg)); err != nil {
+	if _, err := r.mapExisting(s, 0); err != nil {
 		return fmt.Errorf("map the VM's memory from page %d in its hypervisor: %w", s.First, err)
 	}
 	return nil

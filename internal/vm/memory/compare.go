@@ -22,7 +22,18 @@ func Compare(r Region) *Comparer {
 }
 
 // Changed appends to runs the span's pages that differ from when it last read them, or that it never has.
-func (c *Comparer) Changed(s Span, runs []Span) ([]Span, error) {
+func (c *Comparer) Changed(s Span, runs []Span) ([]Span, error) { return c.compare(s, true, runs) }
+
+// Protect remembers what a span holds now, in place of [Tracker.Protect].
+func (c *Comparer) Protect(s Span) error {
+	_, err := c.Changed(s, nil)
+	return err
+}
+
+// Written appends the span's pages that differ from what Protect has remembered.
+func (c *Comparer) Written(s Span, runs []Span) ([]Span, error) { return c.compare(s, false, runs) }
+
+func (c *Comparer) compare(s Span, remember bool, runs []Span) ([]Span, error) {
 	for piece := range s.Pieces(comparePiecePages) {
 		contents := View(c.buffer[:piece.Len()*fleet.PageSize])
 		if err := c.region.Read(piece.First, contents); err != nil {
@@ -31,8 +42,10 @@ func (c *Comparer) Changed(s Span, runs []Span) ([]Span, error) {
 		for page := piece.First; page < piece.End; page++ {
 			hash := maphash.Bytes(c.seed, contents.Page(page-piece.First))
 			if hash != c.hashes[page] {
-				c.hashes[page] = hash
 				runs = append(runs, Span{page, page + 1})
+			}
+			if remember {
+				c.hashes[page] = hash
 			}
 		}
 	}

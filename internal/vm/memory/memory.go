@@ -70,6 +70,7 @@ const (
 	uffdRegisterModeWP    = 1 << 1
 	uffdProtect           = 1
 	uffdUnprotect         = 0
+	uffdContinueProtected = 1 << 1
 	ioctlUffdUnregister   = 0x8010aa01
 	ioctlUffdWriteProtect = 0xc018aa06
 	ioctlUffdAPI          = 0xc018aa3f
@@ -133,7 +134,7 @@ func Supported() error {
 func EnableTracking(faults *os.File) error {
 	api := struct{ api, features, ioctls uint64 }{uffdAPI, uffdFeatureWPShmem | uffdFeatureWPAsync, 0}
 	if _, err := ioctl(faults, ioctlUffdAPI, unsafe.Pointer(&api)); err != nil {
-		return fmt.Errorf("enable asynchronous write tracking: %w (Ferry needs Linux 6.7 or later)", err)
+		return fmt.Errorf("enable asynchronous write tracking: %w (stand-ins and Ferry's own guests need Linux 6.7 or later)", err)
 	}
 	return nil
 }

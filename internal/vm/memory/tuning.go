@@ -10,8 +10,8 @@ const (
 	// A block becomes a huge page once fewestPagesToCollapse of its pages are in use.
 	fewestPagesToCollapse = BlockPages / 2
 
-	// protectedAtOnce is how many pages each thread protects as tracking begins. That takes about a millisecond.
-	protectedAtOnce = 32 * BlockPages
+	// protectedAtOnce is how many pages each thread protects as tracking begins. That takes about half a millisecond.
+	protectedAtOnce = 16 * BlockPages
 
 	// collapseTries is how often the self-test asks for a huge page, while the kernel says to try again.
 	collapseTries = 10

@@ -161,6 +161,12 @@ func (g *Guard) Follow(holder *os.File) error {
 	return os.NewSyscallError("dup", err)
 }
 
+// IsFreeing reports whether the memory may have begun to turn into zeros, which Freed shows only later. It
+// means nothing after Keep or Close.
+func (g *Guard) IsFreeing() bool {
+	return g != nil && g.withToken(func(fd int) bool { return !hasToken(fd) })
+}
+
 // Freed is closed once the memory has been freed. It means nothing after Keep or Close.
 func (g *Guard) Freed() <-chan struct{} {
 	if g == nil {
@@ -207,11 +213,11 @@ func (w yieldingWriter) WriteAt(data []byte, offset int64) (int, error) {
 	return w.file.WriteAt(data, offset)
 }
 
-func (g *Guard) undecided() bool {
-	return g.withToken(func(fd int) bool {
-		ready, err := unix.Poll([]unix.PollFd{ipc.Readable(fd)}, 0)
-		return ready > 0 && err == nil // a signal interrupts only a poll that has found nothing
-	})
+func (g *Guard) undecided() bool { return g.withToken(hasToken) }
+
+func hasToken(fd int) bool {
+	ready, err := unix.Poll([]unix.PollFd{ipc.Readable(fd)}, 0)
+	return ready > 0 && err == nil // a signal interrupts only a poll that has found nothing
 }
 
 // withToken is false once the Guard is closed.

@@ -61,6 +61,9 @@ func (d *driver) runState() (string, error) {
 // notePoweredOff has QEMU close its disk and exit. QEMU waits for that, or a guest that powers off between
 // two keepers would pass for dead.
 func (d *driver) notePoweredOff() {
+	if !d.poweredOff && d.machine.NotePowerOff != nil {
+		d.machine.NotePowerOff()
+	}
 	d.poweredOff = true
 	d.Terminate()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/standin/blockio"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -22,6 +23,7 @@ type machine struct {
 	nic     fleet.NIC
 	tap     atomic.Int64 // a descriptor, or -1
 	witness *witness.Writer
+	disk    *blockio.Disk // or nil
 	stolen  *atomic.Int64 // the steal page
 
 	arrivalFile *os.File // of the guest's Arrival, if it has one
@@ -161,7 +163,14 @@ func (m *machine) answerOverdueFrames() {
 
 func (m *machine) startWriters() {
 	// A P for each pinned goroutine, and one to spare for the runtime.
-	runtime.GOMAXPROCS(max(m.guest.Writers(), 1) + 2)
+	procs := max(m.guest.Writers(), 1) + 2
+	if m.disk != nil {
+		procs++
+	}
+	runtime.GOMAXPROCS(procs)
+	if m.disk != nil {
+		go m.useDisk()
+	}
 	for i := range m.guest.Writers() {
 		go m.write(i)
 	}

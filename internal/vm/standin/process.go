@@ -83,6 +83,9 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 			return nil, err
 		}
 	}
+	if m.disk, err = openDisk(spec, b.Machine.GuestDirs); err != nil {
+		return nil, err
+	}
 	faults, err := memory.OpenFaults()
 	if err != nil {
 		return nil, err

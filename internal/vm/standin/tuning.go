@@ -23,6 +23,9 @@ const (
 	longestCatchUp = time.Second
 	catchUpSlice   = time.Millisecond
 
+	// diskRetryInterval is how long a guest waits after a read that has failed. It is a guess.
+	diskRetryInterval = 100 * time.Millisecond
+
 	// maxBatch is how many requests share one write to the disk, inside Linux. A guest keeps up
 	// with a thousand requests a second for as long as a write takes less than a second.
 	maxBatch = 1024

@@ -5,7 +5,7 @@
 # listed in host.packages and guest.packages. The results are:
 #
 #   host.img          the disk of every machine, with the guests' files in /srv/shared
-#   vmlinuz, initrd   what every machine boots
+#   vmlinuz, initrd   what a machine boots; vmlinuz-old and initrd-old are the older kernel's
 #   key               the ssh key of every machine's root
 set -euo pipefail
 umask 022
@@ -32,10 +32,10 @@ bootstrap() {
 	rm -f "$1.root/etc/hostname" "$1.root/etc/resolv.conf"
 }
 
-# The initrd has BusyBox, the virtio drivers and the script init.
+# make_initrd VERSION SUFFIX makes an initrd of BusyBox, the virtio drivers and the script init.
 make_initrd() {
-	local version module n=10
-	version=$(ls host.root/lib/modules)
+	local version=$1 module n=10
+	rm -rf initrd.root
 	mkdir -p initrd.root/{bin,dev,proc,sys,tmp,modules,root}
 	cp host.root/bin/busybox initrd.root/bin/
 	install -m 755 init initrd.root/init
@@ -43,8 +43,8 @@ make_initrd() {
 		xz -dcf "host.root$module" >"initrd.root/modules/$n.ko"
 		n=$((n + 1))
 	done
-	(cd initrd.root && find . | bin/busybox cpio -o -H newc) >initrd
-	install -m 644 host.root/boot/vmlinuz-* vmlinuz
+	(cd initrd.root && find . | bin/busybox cpio -o -H newc) >"initrd$2"
+	install -m 644 "host.root/boot/vmlinuz-$version" "vmlinuz$2"
 }
 
 # make_guest_disk FILE makes a disk that boots as a cloud image does: through GRUB, from its one partition.
@@ -63,7 +63,8 @@ host=$!
 bootstrap guest
 wait $host
 
-make_initrd
+make_initrd "$(ls -v host.root/lib/modules | tail -1)" ''
+make_initrd "$(ls -v host.root/lib/modules | head -1)" -old
 shared=host.root/srv/shared
 mkdir -p $shared
 cp vmlinuz initrd $shared/

@@ -37,6 +37,11 @@ type Progress struct {
 	AtMemory  bool        // the move is finding out which pages to send, and none is waiting for its path
 	Bursting  bool        // the VM is in a burst of writes, which the move waits out
 
+	// Filled is the part of Sent that the destination has read from the VM's disks, and LeftOnDisk the
+	// part of Left that it still could. ReadLatency is zero unless it has lately read shared storage.
+	Filled, LeftOnDisk fleet.Bytes
+	ReadLatency        time.Duration
+
 	// LacksGrant means that the controller had yet to send the move its latest share.
 	LacksGrant bool
 }
@@ -78,6 +83,7 @@ type Attempt struct {
 	// A source that does not know the move has restarted only if it knew the move before it was
 	// asked. Otherwise its order may still be on its way.
 	sourceKnew, sourceRestarted bool
+	replaced                    bool // see WasReplaced
 
 	// lastWord is the source's final report, even if the ledger cannot be read to bear it out.
 	lastWord *trace.Report

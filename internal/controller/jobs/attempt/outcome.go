@@ -152,8 +152,8 @@ func (a *Attempt) LostReason() string {
 	return fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.From, a.To)
 }
 
-// Replaced is the reason for a move that only an operator's boot or deletion of its VM has ended.
-const Replaced = "the VM was booted afresh or deleted before its move had ended"
+// WasReplaced reports whether FinalReport has found that only an operator's boot or deletion of the VM ended the move.
+func (a *Attempt) WasReplaced() bool { return a.replaced }
 
 // FinalReport says how an attempt ended, once Review has found it Closed. It is the source's report,
 // corrected by what the ledger has shown of this move. Where the record has the VM now proves
@@ -188,7 +188,8 @@ func (a *Attempt) FinalReport(e Evidence, now time.Time) trace.Report {
 		correct(trace.Aborted, "the ledger shows that the move never began")
 	case a.recorded == fleet.Aborted, neverOpened && !e.Stale:
 	case a.openAtEnd && !e.Stale && (handedOver || a.report == nil):
-		correct(trace.Lost, Replaced)
+		a.replaced = true
+		correct(trace.Lost, "the VM was booted afresh or deleted before its move had ended")
 	case report.Outcome == trace.Moved && a.PermitSerial != 0:
 		correct(trace.Unknown, a.From+" says that the VM has moved, but its record was replaced before the ledger showed that")
 	case a.report == nil:

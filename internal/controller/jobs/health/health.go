@@ -4,9 +4,10 @@
 //	probes.go     slow hosts, found before a VM is sent to them
 //	health.go     paths on which moves have failed or crawled
 //	rates.go      what links and CPUs really carry
+//	remembered.go what they carried for earlier jobs
 //
 // All that it knows is inferred, and may be wrong. So its callers use it to choose destinations and
-// to order moves, and never to refuse a job or give up a move. The package does no I/O and reads no
+// to order moves, and never to refuse a job. Only a long Spell ends a move. The package does no I/O and reads no
 // clock. Whether a host's agent answers now is for package inventory to say.
 package health
 
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -46,8 +48,9 @@ type Tracker struct {
 	suspects map[string][]slowLink // by the source whose moves crawled to them, oldest first
 	blamed   map[string]slowLink   // the sources that have crawled wherever they tried
 
-	gauges map[linkID]gauge
-	spells map[linkID]gauge // sums over all of a link's last spell of moves, in which no report fades
+	gauges       map[plan.LinkName]gauge
+	remembered   Remembered
+	changedRates map[plan.LinkName]bool // since TakeChangedRates
 }
 
 // A backoff keeps moves off a path for a while.
@@ -71,7 +74,7 @@ func NewTracker() *Tracker {
 		sightings: map[string]sighting{}, racks: map[string]bool{}, accusers: map[string]accuser{},
 		inquiries: map[string]*inquiry{}, provenAt: map[string]time.Time{}, slowRacks: map[string]slowLink{},
 		backoffs: map[Path]backoff{}, suspects: map[string][]slowLink{}, blamed: map[string]slowLink{},
-		crawls: map[string]crawlFinding{}, gauges: map[linkID]gauge{}, spells: map[linkID]gauge{},
+		crawls: map[string]crawlFinding{}, gauges: map[plan.LinkName]gauge{}, remembered: Remembered{}, changedRates: map[plan.LinkName]bool{},
 	}
 }
 
@@ -205,8 +208,8 @@ func (t *Tracker) Prune(now time.Time) {
 	maps.DeleteFunc(t.provenAt, func(_ string, at time.Time) bool { return now.Sub(at) > probeLifetime })
 	maps.DeleteFunc(t.crawls, func(_ string, c crawlFinding) bool { return now.Sub(c.at) > 2*crawlPatience })
 	maps.DeleteFunc(t.slowRacks, func(_ string, s slowLink) bool { return now.Sub(s.since) > probeLifetime })
-	maps.DeleteFunc(t.gauges, func(_ linkID, g gauge) bool { return now.Sub(g.at) > gaugeLifetime })
-	maps.DeleteFunc(t.spells, func(_ linkID, g gauge) bool { return now.Sub(g.at) > spellLifetime })
+	maps.DeleteFunc(t.gauges, func(_ plan.LinkName, g gauge) bool { return now.Sub(g.at) > gaugeLifetime })
+	t.forgetOldRates(now)
 	maps.DeleteFunc(t.backoffs, func(_ Path, b backoff) bool { return now.Sub(b.until) > maxPathBackoff })
 	maps.DeleteFunc(t.suspects, func(_ string, s []slowLink) bool { return now.Sub(s[len(s)-1].since) > maxPathBackoff })
 	maps.DeleteFunc(t.blamed, func(_ string, s slowLink) bool { return now.Sub(s.since) > maxPathBackoff })

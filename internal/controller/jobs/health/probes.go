@@ -75,7 +75,7 @@ func (t *Tracker) MayBegin(from *plan.Host, to string, path fleet.Rate, now time
 		}
 	}
 	crowds := func(probing, link fleet.Rate) bool { return probing > 0 && link > 0 && probing+wanted > link/2 }
-	if t.inquiries[to] != nil || crowds(fromHost, from.Link) || crowds(fromRack, from.Uplink) {
+	if t.inquiries[to] != nil || crowds(fromHost, from.CopyLink()) || crowds(fromRack, from.Uplink) {
 		return false, nil
 	}
 	probe = &Probe{Path{from.Name, to}, wanted, to}
@@ -210,7 +210,7 @@ func (t *Tracker) pickWitness(f plan.Fleet, q *inquiry) string {
 	return outside[t.witnesses*stride%len(outside)]
 }
 
-func narrowestLink(h *plan.Host) fleet.Rate { return min(h.Link, cmp.Or(h.Uplink, h.Link)) }
+func narrowestLink(h *plan.Host) fleet.Rate { return min(h.CopyLink(), cmp.Or(h.Uplink, h.CopyLink())) }
 
 // MarkSlow notes that a host receives at only that rate.
 func (t *Tracker) MarkSlow(host string, rate fleet.Rate, now time.Time) {

@@ -93,9 +93,11 @@ const (
 	minGaugedTime = 750 * time.Millisecond
 	gaugeLifetime = 30 * time.Second
 
-	// A link's last spell of moves bears on estimates if it was watched for minSpell, and for spellLifetime.
-	minSpell      = 3 * time.Second
-	spellLifetime = 24 * time.Hour
+	// A link that carries nothing for longestLull is not slow but cut, and may be whole at any moment.
+	longestLull = time.Second
+
+	// What a job has measured bears on estimates for rememberedLifetime, so that a monthly patch learns from the last.
+	rememberedLifetime = 40 * 24 * time.Hour
 
 	// A link that carries fullRateFraction of its rate counts as whole. Less is rounded to gaugeStep.
 	fullRateFraction = 0.8

@@ -31,7 +31,7 @@ type liveOption struct {
 func newLiveOption(task *Task, host string, hosts plan.Fleet) liveOption {
 	live := liveOption{hosts: []string{host}, profile: task.Profile(), needs: task.Needs, incompatible: task.Incompatible}
 	for name, h := range fleet.InOrder(hosts) {
-		if h.Silent && !h.Cordoned && !h.Down && h.Link >= hosts[host].Link && task.Barred[name] == "" && name != host && name != task.From {
+		if h.Silent && !h.Cordoned && !h.Down && h.CopyLink() >= hosts[host].CopyLink() && task.Barred[name] == "" && name != host && name != task.From {
 			live.hosts = append(live.hosts, name)
 		}
 	}
@@ -111,7 +111,7 @@ func (t *Task) timeForRestarts(hosts plan.Fleet) time.Duration {
 // headsForRestart reports whether the VM is being restarted, or is in one of the waits that end in a restart.
 func (t *Task) headsForRestart() bool {
 	waits := !t.stuckSince.IsZero() && t.Blocked() || t.Setbacks >= maxSetbacks
-	return !t.Over() && (t.Reason == ferryv1.BeingRestarted || t.waitedForDisks || t.awaited != nil || waits && t.mayRestart())
+	return !t.Over() && (t.milestone == beingRestarted || t.waitedForDisks || t.awaited != nil || waits && t.mayRestart())
 }
 
 // findStuckForAll places the moves as if every host answered, and no path had failed.

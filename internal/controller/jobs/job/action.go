@@ -119,11 +119,13 @@ func (PollHost) action()       {}
 func (WarnOfSlowHost) action() {}
 
 // Grant is what the source of the task's attempt may do now. This is the one place that lets a
-// source pause a VM, and it never does so outside the job's window.
+// source pause a VM, and it never does so outside the job's window, or while the VM is held.
 func (t *Task) Grant() control.Grant {
-	g := control.Grant{Mode: control.Copy, Rate: t.Share.Rate, Sweep: t.Share.Sweep, Deadline: t.Parent.earliestCutoff(), Path: t.Cost().Path}
+	g := control.Grant{Mode: control.Copy, Rate: t.Share.Rate, Storage: t.Share.Storage, Sweep: t.Share.Sweep, Deadline: t.Parent.earliestCutoff(), Path: t.Cost().Path}
 	switch {
 	case t.Parent.Ahead || t.Parent.UntilWindow > 0: // the clock may have been put back since the moves began
+		g.Mode = control.Prepare
+	case t.hold != nil:
 		g.Mode = control.Prepare
 	case t.Share.Finish && !t.Parent.windowInDoubt:
 		g.Mode = control.Finish

@@ -144,8 +144,8 @@ func (s *State) answerIfDue(j *Job, now time.Time) {
 	}
 }
 
-// lostCopyReason says why a prepared copy is taken to be lost, and is empty if it is not. A source
-// that has nothing to send is slow to notice that its destination has lost power.
+// lostCopyReason says why a copy that is made ahead is taken to be lost, and is empty if it is not. Its
+// source is patient, and so is slow to notice that its destination has lost power.
 func lostCopyReason(task *Task, t turn) string {
 	patience := min(max(task.Cost().Path.Time(task.VM.Memory), minIdleCopyPatience), maxIdleCopyPatience)
 	if !task.Parent.Ahead {

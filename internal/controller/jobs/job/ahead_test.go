@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -168,5 +169,41 @@ func TestATaskThatTakesOverACopyKnowsItsVMsGroup(t *testing.T) {
 	s.vm.Group, s.vm.GroupSpread = "db", true
 	if s.turn(0); drain.Attempt == nil || !drain.VM.MustSpread() {
 		t.Errorf("the move would get its turn as a VM of the group %q", drain.VM.Group)
+	}
+}
+
+// Bug 1821. The whole VM needs most of a second.
+func TestADrainMovesAHeldVMInTheTimeThatItsKeptCopyNeeds(t *testing.T) {
+	for itsHostIsOpen, want := range map[bool]string{true: "start to r1h0", false: "end partial"} {
+		s := newPreparedStory(t)
+		drain := s.submit(&ferryv1.Order{Drain: "r0"})
+		s.job, s.task = drain.Parent, drain
+		s.SetProfile(drain, precopy.Profile{Memory: fleet.GiB, NonZero: fleet.GiB})
+		s.vm.Hold = &fleet.VMHold{Until: s.job.Cutoff().Add(-300 * time.Millisecond)}
+		s.turn(0)
+		s.turn(0)
+		if !drain.Attempt.Postponed {
+			t.Fatal("the hold has not called the move off")
+		}
+		s.ends(trace.Report{Outcome: trace.Aborted})
+		s.hosts["r1h0"].Cordoned = !itsHostIsOpen
+		s.expect(t, time.Second, "", "")
+		if did := s.turn(s.vm.Hold.Until.Sub(s.now)); did != want {
+			t.Errorf("as the hold ended, the turn did %q, and not %q: %s", did, want, drain.Reason)
+		}
+	}
+}
+
+// Bug 1900. The source of a preparation waits a minute for a silent destination.
+func TestAPreparationLeavesAHostThatDiesAtTheEndOfTheFirstPass(t *testing.T) {
+	for _, stage := range []control.Stage{control.Copying, control.Copied} {
+		s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true})
+		s.expect(t, 0, "start to r1h0", "")
+		s.RecordProgress(s.task, s.task.Attempt, attempt.Progress{Stage: stage, Sent: fleet.GiB - fleet.MiB, Left: fleet.MiB}, s.now)
+		s.hosts["r1h0"].Silent = true
+		s.expect(t, time.Second, "", "")
+		if s.turn(minIdleCopyPatience); s.task.Attempt.CancelReason() != "r1h0 does not answer" {
+			t.Errorf("at stage %v, the reason to cancel the move is %q", stage, s.task.Attempt.CancelReason())
+		}
 	}
 }

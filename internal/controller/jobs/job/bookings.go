@@ -101,6 +101,7 @@ func (s *State) renewBookings(t turn) {
 // shareLinks starts moves and changes their shares of the links, as the schedule says.
 func (s *State) shareLinks(t turn) {
 	s.measureDelay(t)
+	s.bookings.SetStorage(s.Storage.Rate(t.now), s.Storage.Promised() > 0)
 	for _, grant := range s.bookings.Schedule(s.routine, s.throttle.review(s.bookings.OpenMoves, t.now)) {
 		switch task := s.holder(grant.Transfer.VM.Name); {
 		case task == nil || &task.Transfer != grant.Transfer:
@@ -135,7 +136,7 @@ func (s *State) startIfStillGood(task *Task, grant plan.Grant, t turn) {
 	s.reviewWaiting(task, t)
 	switch {
 	case task.Held || task.Over() || s.placer.holdsStarts(t.now):
-	case task.Cold:
+	case task.Method() == ByRestart:
 		s.beginRestart(task, t)
 	case !s.awaitsProbe(task, grant.Path, t):
 		s.startAttempt(task, grant, t.now)

@@ -33,6 +33,7 @@ type Interest struct {
 type course struct {
 	order                      *ferryv1.Order
 	limit                      fleet.Rate
+	window                     time.Duration
 	ending                     Outcome
 	hosts, excluded            int
 	paused, cancelled, inDoubt bool
@@ -41,7 +42,7 @@ type course struct {
 
 func (j *Job) courseAt(now time.Time) course {
 	return course{
-		j.Order, j.Limit, j.Preparation.Ending, len(j.hosts), len(j.excluded), j.Paused, j.Cancellation() != nil, j.windowInDoubt,
+		j.Order, j.Limit, j.Due.Sub(j.Opens), j.Preparation.Ending, len(j.hosts), len(j.excluded), j.Paused, j.Cancellation() != nil, j.windowInDoubt,
 		!now.Before(j.Preparation.Begins), !now.Before(j.Opens), now.After(j.Cutoff()),
 	}
 }
@@ -78,7 +79,11 @@ func (s *State) watcher() func(host, rack string) bool {
 	places := map[string]bool{}
 	withPlaces := slices.DeleteFunc(slices.Clone(s.running), (*Job).byHand)
 	for _, m := range s.book.Live() {
-		places[m.Place] = places[m.Place] || m.Held() || slices.ContainsFunc(withPlaces, func(j *Job) bool { return j.serves(m) })
+		if m.Held() || slices.ContainsFunc(withPlaces, func(j *Job) bool { return j.serves(m) }) {
+			for _, place := range fleet.Parts(m.Place) {
+				places[place] = true
+			}
+		}
 	}
 	return func(host, rack string) bool {
 		return places[host] || places[rack] || slices.ContainsFunc(withPlaces, func(j *Job) bool { return j.Has(host) })

@@ -63,8 +63,8 @@ func (p *trialPlan) assumeHealth() (differs bool) {
 // can make the job late.
 func (p *trialPlan) dropPreferences() (differs bool) {
 	for _, m := range p.wanted {
-		differs = differs || m.Job.Preferences != nil
-		if m.Job.Preferences = nil; differs && m.Stage == plan.Queued {
+		differs = differs || m.Job.HasPreferences()
+		if m.Job.Preferences, m.Job.KeepsEven = nil, false; differs && m.Stage == plan.Queued {
 			m.Unplace()
 		}
 	}
@@ -85,7 +85,7 @@ func (p *trialPlan) restartUnsent() bool {
 
 // adopt gives the trial's own moves what was planned for their copies, and the draft its extra tasks.
 func (t *Trial) adopt(p trialPlan) {
-	t.Verdict, t.restartsMoves = p.Verdict, p.restartsMoves
+	t.Verdict, t.restartsMoves, t.hindsight.asPlanned = p.Verdict, p.restartsMoves, p.Estimate
 	planned, originals := slices.Concat(p.booked, p.wanted), map[*plan.Transfer]*plan.Transfer{}
 	for i, m := range slices.Concat(t.clones, t.wanted) {
 		job := m.Job

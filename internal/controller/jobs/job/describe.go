@@ -17,7 +17,7 @@ import (
 // Summary describes the job without its tasks.
 func (j *Job) Summary(now time.Time) *ferryv1.Job {
 	out := &ferryv1.Job{
-		Order: j.Order, User: j.User, Serial: j.serial, Started: byPresentClock(j.Started, now), Opens: byPresentClock(j.Opens, now), Due: byPresentClock(j.Due, now),
+		Order: j.Order, User: j.User, Serial: j.serial, Started: byPresentClock(j.Started, now), Opens: byPresentClock(j.Opens, now), Due: byPresentClock(j.Due.Add(j.extension), now),
 		Outcome: string(j.Outcome), Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
 		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded, Replaces: j.replaces, ByGuessedClock: j.byGuessedClock,
@@ -119,8 +119,8 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 		j.fractionDone = max(j.fractionDone, done/all)
 	}
 	p.Done = j.fractionDone
-	for _, copy := range j.localDisks { // any order
-		p.CopiesStoppedDisks = p.CopiesStoppedDisks || copy != ""
+	for _, known := range j.stopped { // any order
+		p.CopiesStoppedDisks = p.CopiesStoppedDisks || known.copying != ""
 	}
 	if j.Outcome == "" {
 		p.Left = durationpb.New(max(j.Expected.Sub(now), 0))
@@ -134,6 +134,8 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 	j := New(record.Order, record.User, record.Started.AsTime())
 	if record.Order.At == nil {
 		j.Due = record.Due.AsTime()
+	} else if record.Opens != nil {
+		j.Due = latest(j.Due, j.Opens.Add(record.Due.AsTime().Sub(record.Opens.AsTime()))) // it may have been extended
 	}
 	j.serial = record.Serial
 	j.byGuessedClock = record.ByGuessedClock
@@ -192,7 +194,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 			t.planRestart(m.Restart)
 		}
 		if m.Over() {
-			t.SetState(TaskState(m.State), m.Reason)
+			t.restoreOutcome(m)
 		}
 	}
 	if record.Over() {

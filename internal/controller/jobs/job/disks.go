@@ -30,7 +30,7 @@ func (a *Admission) AddStoppedDisks(vm string, host fleet.Host, disks plan.Disks
 	if a.stopped.times == nil {
 		a.stopped.times = map[string]time.Duration{}
 	}
-	link, drive := diskqueue.Copy{Job: a.draft, Link: host.Link}.Rate(), disks.Drives[host.Name]
+	link, drive := diskqueue.Copy{Job: a.draft, Link: host.CopyLink()}.Rate(), disks.Drives[host.Name]
 	drive.Has = 0
 	disks.Drives = map[string]plan.Drive{host.Name: drive}
 	a.stopped.vms = append(a.stopped.vms, vm)
@@ -47,7 +47,7 @@ func (s *State) awaitDisksChangingHands(j *Job, v *View) *ferryv1.Blocker {
 	for _, t := range j.Tasks {
 		vm := v.VMs[t.VM.Name]
 		copying := s.Copies.IsCopying(t.VM.Name) // its host's report may have been late
-		if (t.Reason == ferryv1.Reassigned || t.Reason == ferryv1.HomeAgain) && (copying || vm.DisksUnsettled) && j.Cancellation() == nil {
+		if t.hasNewOwner() && (copying || vm.DisksUnsettled) && j.Cancellation() == nil {
 			return &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("the local disks of %s have reached %s, and their move has not ended", vm.Name, vm.Host),
 				Cure: "see that both hosts' agents and libvirt answer; ferry host check " + vm.Host + " says more",
@@ -69,7 +69,7 @@ func (j *Job) OffersToTry(vms []string, v *View) (offers []Reassign, later []str
 		}
 		offer := Reassign{Job: j, VM: vm.VM}
 		for _, h := range fleet.InOrder(v.Fleet) {
-			if j.IsReturn() && h.Name == task.Within && h.Name != vm.Host && j.staying[name] == "" || j.IsDrain() && j.mayReassignTo(h) && j.mayOffer(vm.VM, h) {
+			if j.IsReturn() && h.Name == task.Within && h.Name != vm.Host && j.stopped[name].whyItStays == "" || j.IsDrain() && j.mayReassignTo(h) && j.mayOffer(vm.VM, h) {
 				offer.To = h.Name
 				break
 			}
@@ -77,7 +77,7 @@ func (j *Job) OffersToTry(vms []string, v *View) (offers []Reassign, later []str
 		if offer.To != "" {
 			offers = append(offers, offer)
 		} else if task == nil {
-			j.Add(vm.Spec, vm.Host).SetState(TaskSkipped, j.planForStopped(vm, v))
+			j.Add(vm.Spec, vm.Host).planForStopped(vm, v)
 		}
 	}
 	return offers, vms[now:]
@@ -87,7 +87,7 @@ func (j *Job) OffersToTry(vms []string, v *View) (offers []Reassign, later []str
 func (a *Admission) showDisks(trial *Trial) {
 	p := a.draft.Plan
 	for _, t := range a.draft.Tasks {
-		if t.To != "" && !t.Cold {
+		if t.To != "" && t.Method() == Live {
 			p.DiskBytes += int64(t.DisksToSend())
 		}
 	}

@@ -194,12 +194,14 @@ func overrides(draft, schedule *Job) bool {
 		return !schedule.IsReturn() && draft.overlaps(schedule) && slices.ContainsFunc(draft.Places(), func(place string) bool { return slices.Contains(schedule.Places(), place) })
 	case draft.Ahead:
 		return false
+	case draft.Order.Rollout != "" && !schedule.IsReturn():
+		return false // the rollout keeps clear of the schedule's window, and leaves the schedule as it is
 	}
 	// To finish a maintenance that has begun is not to begin the next one early. Nor is it to drain one
 	// host of a scheduled rack, as when that host is failing.
 	beginsEarly := func(m *maintenance.Maintenance) bool {
 		isDrained := func(place string) bool {
-			return place == m.Place || slices.Contains(draft.hostsByPlace[m.Place], place)
+			return place == m.Place || containsAll(draft.hostsByPlace[m.Place], fleet.Parts(place))
 		}
 		return !m.Held() && slices.ContainsFunc(schedule.Places(), isDrained)
 	}

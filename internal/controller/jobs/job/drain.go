@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -40,11 +41,11 @@ func (j *Job) addToDrain(vm VM) (added bool) {
 	}
 	t := j.Add(vm.Spec, vm.Host)
 	if canReassign(vm) {
-		t.SetState(TaskSkipped, ferryv1.ToReassign)
+		t.reach(toReassign)
 	} else if mustStayStopped(vm) {
 		t.SetState(TaskSkipped, staysStopped)
 	} else if vm.PoweredOff {
-		t.SetState(TaskSkipped, vm.poweredOffReason())
+		t.SetState(TaskSkipped, poweredOffReason(vm.Host))
 	}
 	return true
 }
@@ -59,13 +60,20 @@ func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
 		if givenUp && left && t.Attempt == nil {
 			s.out.finish(t, TaskSkipped, "the VM no longer runs there")
 		} else if givenUp && vm.PoweredOff && t.Attempt == nil {
-			s.out.finish(t, TaskSkipped, vm.poweredOffReason())
+			s.out.finish(t, TaskSkipped, poweredOffReason(vm.Host))
 		}
 	}
 }
 
-func (vm VM) poweredOffReason() string {
-	return fmt.Sprintf("%s is fenced; `ferry host evacuate %[1]s --fenced` boots its VMs on other hosts", vm.Host)
+// diedWithItsSource reports whether a drain's host was fenced in the middle of the task's move, and the VM had not
+// left. The ledger has that move open until the VM is evacuated, which is no more the drain's work than for the host's other VMs.
+func (t *Task) diedWithItsSource(vm VM, outcome attempt.Outcome) bool {
+	stayed := outcome.State == ferryv1.Aborted || outcome.State == ferryv1.Unknown && t.Attempt.Orphaned()
+	return vm.HostIsFenced && vm.Host == t.From && t.Parent.IsDrain() && t.Parent.Has(t.From) && stayed
+}
+
+func poweredOffReason(host string) string {
+	return fmt.Sprintf("%s is fenced; `ferry host evacuate %[1]s --fenced` boots its VMs on other hosts", host)
 }
 
 // placesToSurvey are those that a drain should search now. Each of their hosts has to read its

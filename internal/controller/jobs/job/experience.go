@@ -5,44 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// An estimate goes by the links' configured rates, and knows nothing of hosts that are short of
+// A plan goes by the links' configured rates, and knows nothing of hosts that are short of
 // processors. Earlier jobs do. What they show puts a job at risk, and never refuses it: one slow
-// drain must not keep the next from being tried.
-
-// estimateAsLastMeasured plays the planned moves over links that carry what they last did. That changes
-// no plan and refuses no job, since the links may have been mended.
-func (t *Trial) estimateAsLastMeasured() {
-	if t.asLastMeasured == nil || len(t.Blockers) > 0 && !t.draft.Partial {
-		return
-	}
-	for _, end := range plan.Simulate(t.asLastMeasured, plan.Clone(slices.Concat(t.clones, t.wanted)))[len(t.clones):] {
-		if end < fleet.Forever {
-			t.slowEstimate = max(t.slowEstimate, end)
-		}
-	}
-}
-
-// widenEstimate gives a concluded draft the trial's slow estimate, if that is the longer by enough to matter.
-func (j *Job) widenEstimate(t *Trial) {
-	if float64(t.slowEstimate) < notablySlower*float64(t.Estimate) || t.slowEstimate == 0 {
-		return
-	}
-	slow := j.age(t.at.Add(t.slowEstimate))
-	j.Plan.BestEstimate, j.Plan.Estimate = j.Plan.Estimate, durationpb.New(slow)
-	if window := j.Order.WindowLength(); slow > window && j.risk == nil && !j.Ahead && !j.Partial {
-		j.risk = &ferryv1.Blocker{
-			Kind: string(plan.Deadline), Cure: "raise --deadline, unless the links have been mended since",
-			Reason: fmt.Sprintf("at the rates that their links last carried, the moves would take %v, and their window has only %v", slow.Round(100*time.Millisecond), window),
-		}
-	}
-}
+// drain must not keep the next from being tried. See also measured.go.
 
 // An overrun is how long a job's moves really took.
 type overrun struct {
@@ -81,21 +50,36 @@ func (j *Job) hadFault() bool {
 }
 
 // busyTime is for how long a job that has ended had any move under way. So it leaves out a wait for a dead host.
-func (j *Job) busyTime() (busy time.Duration) {
-	var attempts []*ferryv1.Attempt
+func (j *Job) busyTime() time.Duration {
+	return min(timeCovered(j.attempts(), 0), j.age(j.Ended)) // the sources' clocks may differ
+}
+
+// attempts returns those that have ended.
+func (j *Job) attempts() (attempts []*ferryv1.Attempt) {
 	for _, t := range j.Tasks {
 		attempts = append(attempts, t.attempts...)
 	}
+	return attempts
+}
+
+// timeCovered is for how long any of the attempts was under way, with the gaps that are no longer than that. It sorts them.
+func timeCovered(attempts []*ferryv1.Attempt, longestGap time.Duration) (covered time.Duration) {
 	slices.SortFunc(attempts, func(a, b *ferryv1.Attempt) int { return a.Started.AsTime().Compare(b.Started.AsTime()) })
 	var counted time.Time
 	for _, a := range attempts {
-		if start, end := latest(counted, a.Started.AsTime()), a.Started.AsTime().Add(a.Took.AsDuration()); end.After(start) {
-			busy += end.Sub(start)
+		start := a.Started.AsTime()
+		if !counted.IsZero() && start.Sub(counted) <= longestGap {
+			start = counted
+		}
+		if end := endOf(a); end.After(start) {
+			covered += end.Sub(start)
 			counted = end
 		}
 	}
-	return min(busy, j.age(j.Ended)) // the sources' clocks may differ
+	return covered
 }
+
+func endOf(a *ferryv1.Attempt) time.Time { return a.Started.AsTime().Add(a.Took.AsDuration()) }
 
 // stretch is how long moves with that estimate would take, if they went as this job's did.
 func (o overrun) stretch(estimate time.Duration) time.Duration {

@@ -2,8 +2,10 @@ package job
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -19,6 +21,29 @@ func (t *Task) setCompatibility(host, obstacle string) {
 		t.Incompatible = map[string]string{}
 	}
 	t.Incompatible[host] = obstacle
+}
+
+// maxWanted is as many entries as one host may ask for.
+const maxWanted = 64
+
+func (t *Task) noteWanted(entries []string) {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.wanted, entries))))
+	if len(all) <= maxWanted {
+		t.wanted = all
+	}
+}
+
+// laterObstacle is what a destination has said of a domain that its own host does not let go yet.
+func (t *Task) laterObstacle() string {
+	if t.LaterNeeds == nil {
+		return ""
+	}
+	for host, obstacle := range fleet.InOrder(t.Incompatible) {
+		if obstacle != "" {
+			return fmt.Sprintf("\nafter that, %s could not take it: %s", host, obstacle)
+		}
+	}
+	return ""
 }
 
 // ruleOut bars a queued task from the destination of its last attempt, which cannot run the VM.

@@ -1,6 +1,6 @@
 // Package job decides whether a new job may start, and what to do next for those that have.
 //
-// A job is an operator's order, such as "drain r0 at 02:00", with a window that nothing shifts.
+// A job is an operator's order, such as "drain r0 at 02:00", with a window that only an operator extends.
 // It has one task for each VM that it concerns, and a task takes as many attempts as it needs.
 // A drain or a return serves one maintenance for each of its places, from the day on which it
 // is scheduled until its last move. No job starts another.
@@ -10,6 +10,7 @@
 //	changes.go                        which VMs a turn has to review
 //	bookings.go, place.go             their room and their links, and their destinations
 //	room.go, emergency.go             the extra moves and the overrides that let a VM leave
+//	measured.go, late.go              what links have carried, and the moves that will be late
 //	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
 //	racks.go                          the hosts that join a rack which is held or excluded
@@ -44,6 +45,8 @@ type Job struct {
 	// The job's window. A schedule's is by the wall clock, and any other by the monotonic one.
 	Opens, Due time.Time
 
+	extension time.Duration // of the window, which the ledger has been given and has yet to confirm
+
 	resumed time.Time     // when this leader took it over; zero if it accepted it
 	waited  time.Duration // of a draft: see CountWait
 
@@ -60,10 +63,7 @@ type Job struct {
 	excluded     []string                   // hosts to which no VM may go
 	excludedAs   map[string]string          // see exclusions
 
-	refusedStopped map[string][]string // by stopped VM, the hosts that have said that they could not run it
-	lastRefusal    map[string]string   // by stopped VM: why the last of those hosts refused it
-	localDisks     map[string]string   // see NoteLocalDisks
-	staying        map[string]string   // for each stopped VM that no host may be given, why not
+	stopped map[string]stoppedVM // by name; a shut-off domain has no task until it is known to have local disks
 
 	Tasks []*Task
 	ByVM  map[string]*Task
@@ -96,6 +96,7 @@ type Job struct {
 
 	fractionDone float64 // never falls
 	pace         pace
+	outlook      outlook
 	samples      []*ferryv1.Sample
 }
 
@@ -112,6 +113,7 @@ func New(order *ferryv1.Order, user string, started time.Time) *Job {
 	j.Homeward = j.IsReturn()
 	j.Emergency = emergencyOf(order)
 	j.Preferences = plan.NewPreferences(order.GetPrefer(), order.GetAvoid())
+	j.KeepsEven, j.MaxFill = order.GetRollout() != "", order.GetMaxFill()
 	j.Due = j.Opens.Add(order.WindowLength())
 	j.Ahead = order.GetPrepare() || order.GetAt() != nil
 	switch {
@@ -230,5 +232,5 @@ func (j *Job) RevivableFor(now time.Time) time.Duration {
 	if j.Outcome == JobDrained || j.Outcome == JobCommitted || j.Ahead {
 		return 0
 	}
-	return j.Cutoff().Sub(now)
+	return j.Cutoff().Add(j.extension).Sub(now)
 }

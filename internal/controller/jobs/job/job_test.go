@@ -27,9 +27,9 @@ func TestAForecastIsStretchedByHowSlowlyItComesTrue(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	for left, want := range map[time.Duration]time.Duration{10: 10, 15: 30, 20: 160, 2: 2} { // in seconds
 		j := New(&ferryv1.Order{Drain: "r0"}, "ann", start)
-		j.Expect(20*time.Second, start)
+		j.Expect(prospect{left: 20 * time.Second}, start)
 		now := start.Add(10 * time.Second)
-		j.Expect(left*time.Second, now)
+		j.Expect(prospect{left: left * time.Second}, now)
 		if got := j.Expected.Sub(now); got != want*time.Second {
 			t.Errorf("10s after a forecast of 20s, one of %ds is shown as %v, not %ds", left, got, want)
 		}

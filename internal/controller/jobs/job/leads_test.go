@@ -56,6 +56,24 @@ func TestAReturnWaitsForAVMThatIsBeingRebooted(t *testing.T) {
 	}
 }
 
+// Bug 1880.
+func TestNoJobMovesAVMThatIsShuttingDownForAReboot(t *testing.T) {
+	for name, order := range map[string]*ferryv1.Order{"a drain": {Drain: "r0"}, "a move": {Move: []string{"a"}}} {
+		s := newStory(order)
+		s.vm.Rebooting = true
+		for _, state := range []string{ferryv1.Running, ferryv1.Stopped} {
+			s.vm.State = state
+			if did := s.turn(time.Second) + s.turn(20*time.Second); did != "" || s.task.Over() {
+				t.Fatalf("while the VM was %s, %s did %q, and its task is %s", state, name, did, s.task.State)
+			}
+		}
+		s.vm.State, s.vm.Rebooting = ferryv1.Running, false
+		if did := s.turn(time.Second); !strings.HasPrefix(did, "start to") {
+			t.Errorf("after the reboot, %s did %q, and its task is %s: %s", name, did, s.task.State, s.task.Reason)
+		}
+	}
+}
+
 // Bug 886. Each of the other hosts has a VM of the group.
 func TestADrainCountsOnNoCopyThatBreaksASpreadWhichItMustKeep(t *testing.T) {
 	for _, ignoresSpread := range []bool{false, true} {

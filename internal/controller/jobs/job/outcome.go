@@ -42,28 +42,23 @@ func (j *Job) Result() Outcome {
 	return JobAborted
 }
 
-// mayHaveDiedOn is why a task is unknown, where "aborted" would say that its VM runs.
-func mayHaveDiedOn(source string) string {
-	return "the VM has not moved, but " + source + " does not answer, so it is not known whether the VM still runs there"
-}
-
-// notConfirmed is the same for a source that answers.
-const notConfirmed = "the VM has not moved, but no host has confirmed that it runs the VM"
-
-// outcomeOfAbort returns the state and reason of a task that is given up, by what its source has last said.
-func (s *State) outcomeOfAbort(t *Task, reason string) (TaskState, string) {
+// finishIfItMayNotRun ends a task that is given up as lost or unknown, if by its source's last word
+// "aborted" could be wrong. It reports whether it has.
+func (s *State) finishIfItMayNotRun(t *Task) (finished bool) {
 	vm, from := s.view.VMs[t.VM.Name], s.view.Fleet[t.From]
 	switch {
 	case !t.needsSourcesWord(vm):
-		return TaskAborted, reason
+		return false
 	case vm.State == ferryv1.Lost:
-		return TaskLost, vm.Host + " holds no copy of the VM"
+		s.out.finish(t, TaskLost, vm.Host+" holds no copy of the VM")
 	case from == nil || !from.CanSend():
-		return TaskUnknown, mayHaveDiedOn(t.From)
+		s.out.finishAt(t, sourceSilent)
 	case vm.State == ferryv1.Unknown:
-		return TaskUnknown, notConfirmed
+		s.out.finishAt(t, unconfirmed)
+	default:
+		return false
 	}
-	return TaskAborted, reason
+	return true
 }
 
 // needsSourcesWord reports whether "aborted" would claim something of the VM that only its host can know.
@@ -76,11 +71,11 @@ func (t *Task) needsSourcesWord(vm VM) bool {
 
 // abort gives up a task that cannot go on.
 func (s *State) abort(t *Task, reason string) {
-	state := TaskAborted // a drain or a return may yet find that the VM has left, and judges it at its end
-	if t.Parent.byHand() || t.Attempt != nil || t.Parent.Outcome != "" {
-		state, reason = s.outcomeOfAbort(t, reason)
+	// A drain or a return may yet find that the VM has left, and judges it at its end.
+	isJudgedNow := t.Parent.byHand() || t.Attempt != nil || t.Parent.Outcome != ""
+	if !isJudgedNow || !s.finishIfItMayNotRun(t) {
+		s.out.finish(t, TaskAborted, reason)
 	}
-	s.out.finish(t, state, reason)
 }
 
 // giveUp ends a task in the state that it seems to be in, which is checked if it is "aborted".
@@ -112,15 +107,14 @@ func (s *State) confirmAborts(j *Job, now time.Time) (done bool) {
 		if t.State != TaskAborted || !t.needsSourcesWord(vm) {
 			continue
 		}
-		switch state, reason := s.outcomeOfAbort(t, t.Reason); {
-		case state != TaskAborted:
-			s.out.finish(t, state, reason)
+		switch {
+		case s.finishIfItMayNotRun(t):
 		case !vm.HostAskedAt.Before(since) && (vm.RunsOnHost || ferryv1.Runs(vm.State) || isLate):
 		case mayWait:
 			s.out.add(PollHost{t.From})
 			done = false
 		default:
-			s.out.finish(t, TaskUnknown, notConfirmed)
+			s.out.finishAt(t, unconfirmed)
 		}
 	}
 	return done
@@ -136,7 +130,7 @@ func (j *Job) lastOrderedAt() time.Time {
 
 // AwaitsItsSource reports whether the task is unknown only because its source was silent, and has no attempt that could correct that.
 func (t *Task) AwaitsItsSource() bool {
-	return t.State == TaskUnknown && t.Attempt == nil && (t.Reason == mayHaveDiedOn(t.From) || t.Reason == notConfirmed)
+	return t.Attempt == nil && (t.milestone == sourceSilent || t.milestone == unconfirmed)
 }
 
 // ReviseUnknown corrects a task that AwaitsItsSource, once it is known what became of its VM.

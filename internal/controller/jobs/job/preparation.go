@@ -162,7 +162,7 @@ func (t *Task) Advance(p attempt.Progress, sentPages bool) {
 		t.SetPrepared(p.Left)
 	} else {
 		t.Stage = stage
-		t.Left = p.Left
+		t.Left, t.LeftOnDisk = p.Left, p.LeftOnDisk
 		t.Sent = p.Sent
 		if t.Prepared() {
 			t.Sent = t.Attempt.SentForJob()

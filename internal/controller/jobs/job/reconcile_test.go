@@ -31,7 +31,8 @@ type story struct {
 	job   *Job
 	task  *Task
 
-	pollsHang bool // no poll of the VM's host ends
+	pollsHang   bool                 // no poll of the VM's host ends
+	destination *attempt.Destination // what the polls of its move's destination find
 
 	booting map[string]string     // see View
 	probed  map[string]fleet.Rate // what probes find, by destination; without it they cannot be made
@@ -83,6 +84,9 @@ func (s *story) view() *View {
 	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}, Restarting: map[string]string{}, Booting: s.booting}
 	if to := s.hosts[s.vm.Move.To]; to != nil && to.Silent {
 		v.Destinations = map[string]attempt.Destination{"a": {Silent: true, PolledAt: s.now}}
+	} else if s.destination != nil {
+		s.destination.PolledAt = s.now
+		v.Destinations = map[string]attempt.Destination{"a": *s.destination}
 	}
 	for name, h := range s.hosts {
 		if v.Fleet[name] = new(*h); h.Silent {
@@ -451,7 +455,7 @@ func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
 
 	s.hosts["r0h0"].Silent = true
 	s.turn(0)
-	if want := "job j has to move the VM first, and is held up: r0h0 does not answer"; waiting.Describe().Reason != want {
+	if want := "job j has to move the VM first, and is held up: r0h0 does not answer; if it is powered off: ferry host evacuate r0h0 --fenced"; waiting.Describe().Reason != want {
 		t.Errorf("behind a blocked drain, the reason is %q", waiting.Reason)
 	}
 	s.hosts["r0h0"].Silent = false

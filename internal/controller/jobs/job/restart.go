@@ -48,7 +48,7 @@ type Restart struct {
 
 func (Restart) action() {}
 
-// A restartPlan is the part of a Task that is Cold.
+// A restartPlan is the part of a Task whose method is ByRestart.
 type restartPlan struct {
 	Stuck string // why the VM cannot move live
 
@@ -75,7 +75,7 @@ func (t *Task) restartIsAllowed() bool {
 }
 
 func (t *Task) mayRestart() bool {
-	return t.restartIsAllowed() && !t.Cold && t.Parent.HasPlace() && t.Parent.Has(t.From) && t.VM.Hypervisor.Abilities().Moves()
+	return t.restartIsAllowed() && t.Method() != ByRestart && t.Parent.HasPlace() && t.Parent.Has(t.From) && t.VM.Hypervisor.Abilities().Moves()
 }
 
 // reconsiderRestart takes back a planned restart that the VM's policy no longer allows, or may no longer
@@ -83,7 +83,7 @@ func (t *Task) mayRestart() bool {
 func (s *State) reconsiderRestart(task *Task, vm VM, before fleet.Policy) {
 	loosened := task.VM.Policy.MaxSilence > before.MaxSilence || task.VM.Policy.MaxSlowdown > before.MaxSlowdown
 	switch {
-	case !task.Cold || task.restartIsAllowed() && !(loosened && task.forLimits):
+	case task.Method() != ByRestart || task.restartIsAllowed() && !(loosened && task.forLimits):
 		return
 	case vm.MissedWrite:
 		s.out.finish(task, TaskAborted, task.Stuck)
@@ -128,12 +128,14 @@ func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 func canShutDown(vm VM) bool { return vm.State != ferryv1.Suspended && vm.State != ferryv1.DiskError }
 
 // graceWithin returns how long the task's guest may take to shut down, and the least time that its restart needs.
+// A busy host is slow to boot, so the boot gets half of what the window has to spare, up to thrice its time in all.
 func (t *Task) graceWithin(left time.Duration, hosts plan.Fleet) (grace, needs time.Duration) {
-	least, after := minGrace, bootTime+t.diskCopy(hosts).Time()
+	least, boot, after := minGrace, bootTime, bootTime+t.diskCopy(hosts).Time()
 	if !t.VM.Hypervisor.Abilities().Machine {
-		least, after = standInTime, standInTime
+		least, boot, after = standInTime, 0, standInTime
 	}
-	return min(ferryv1.DefaultGrace, left-after), least + after
+	spare := max(left-least-after, 0)
+	return min(ferryv1.DefaultGrace, left-after-min(spare/2, 2*boot)), least + after
 }
 
 // restartsOutsideWindow has a blocker for each restart that the window is too short for.
@@ -141,7 +143,7 @@ func (t *Trial) restartsOutsideWindow() (blockers []plan.Blocker) {
 	j := t.draft
 	left := j.AnswerBy().Sub(latest(j.Opens, t.at))
 	for _, task := range j.Tasks {
-		if _, needs := task.graceWithin(left, t.view.Fleet); task.Cold && task.To != "" && needs > left && (!j.Ahead || j.Scheduled()) {
+		if _, needs := task.graceWithin(left, t.view.Fleet); task.Method() == ByRestart && task.To != "" && needs > left && (!j.Ahead || j.Scheduled()) {
 			blockers = append(blockers, plan.Blocker{
 				Kind: shortWindow, Transfer: &task.Transfer, Detail: task.Stuck, Cure: task.cureForShortWindow(),
 				Reason: fmt.Sprintf("%s cannot move live, and its restart needs %v, while the window has only %v", task.VM.Name, needs.Round(time.Second), left.Round(100*time.Millisecond)),
@@ -222,12 +224,12 @@ func (s *State) restartIsInTheWay(task *Task) bool {
 		}
 	}
 	for _, group := range s.view.Booting { // any order
-		if task.Cold && group == task.VM.Group {
+		if task.Method() == ByRestart && group == task.VM.Group {
 			return true
 		}
 	}
 	for name := range s.spreading[task.VM.Group] { // any order
-		if other := s.moving[name]; task.Cold && !other.Parent.Ahead && !other.Attempt.Orphaned() {
+		if other := s.moving[name]; task.Method() == ByRestart && !other.Parent.Ahead && !other.Attempt.Orphaned() {
 			return true
 		}
 	}
@@ -263,21 +265,21 @@ func (s *State) beginRestart(task *Task, t turn) {
 // whether it has dealt with the task.
 func (s *State) followRestart(task *Task, vm VM, t turn) bool {
 	_, restarting := t.view.Restarting[vm.Name]
-	hasLeft := task.Cold && vm.Name != "" && !vm.Stale && !task.Parent.Has(vm.Host) && vm.Move.ID == ""
+	hasLeft := task.Method() == ByRestart && vm.Name != "" && !vm.Stale && !task.Parent.Has(vm.Host) && vm.Move.ID == ""
 	switch {
 	case task.Parent.Ahead || !task.Parent.HasPlace() || task.MakesRoom:
 		return restarting
 	case restarting:
 		task.Cold, task.wasRestarting = true, true
 		task.ClearBlocked()
-		task.SetState(TaskQueued, ferryv1.BeingRestarted)
+		task.reach(beingRestarted)
 	case task.wasRestarting && vm.State == ferryv1.Stopped:
 		s.out.finish(task, TaskLost, cmp.Or(task.LastFailure, "the VM was shut down for its restart, and has not been started again; see `ferry events`, and run `ferry vm start`"))
 	case task.wasRebooted && !hasLeft && ferryv1.Runs(vm.State): // no drain shuts a VM down twice
 		s.out.finish(task, TaskAborted, task.LastFailure)
 	case hasLeft && ferryv1.Runs(vm.State):
 		task.To = vm.Host
-		s.out.finish(task, TaskSkipped, ferryv1.Restarted)
+		s.out.finishAt(task, restarted)
 	case hasLeft && vm.State == ferryv1.Unknown:
 		s.failIfStuck(task, TaskUnknown, vm.Host+" has not said that it has booted the VM", t)
 	default:

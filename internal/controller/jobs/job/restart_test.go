@@ -48,3 +48,15 @@ func TestNoVMIsRestartedWhileAnotherOfItsSpreadGroupIsBooting(t *testing.T) {
 		t.Error("a is not restarted once b is up")
 	}
 }
+
+// Bug 1425.
+func TestAGuestThatIgnoresItsPowerButtonLeavesItsBootSomeSlack(t *testing.T) {
+	task := New(&ferryv1.Order{}, "ann", time.Time{}).Add(fleet.Spec{Name: "db", Hypervisor: fleet.Libvirt}, "r0h0")
+	for left, want := range map[time.Duration]time.Duration{
+		25 * time.Second: minGrace, 35 * time.Second: 25 * time.Second, time.Minute: 45 * time.Second, time.Hour: ferryv1.DefaultGrace,
+	} {
+		if grace, needs := task.graceWithin(left, nil); grace != want || needs != minGrace+bootTime {
+			t.Errorf("with %v left, the guest has %v, want %v, and the restart needs %v", left, grace, want, needs)
+		}
+	}
+}

@@ -48,16 +48,16 @@ func (j *Job) CopyCap() fleet.Rate {
 }
 
 // copiesDisks reports whether the task is a restart that is known to take local disks along.
-func (t *Task) copiesDisks() bool { return t.Cold && t.DiskSize.All > 0 }
+func (t *Task) copiesDisks() bool { return t.Method() == ByRestart && t.DiskSize.All > 0 }
 
 // diskCopy describes the copy of the task's local disks. Its size is zero if there are none.
 func (t *Task) diskCopy(hosts plan.Fleet) diskqueue.Copy {
 	c := diskqueue.Copy{VM: t.VM.Name, From: t.From, To: t.To, Job: t.Parent, Restart: true, Size: t.DiskSize.All, ReadOnly: t.DiskSize.ReadOnly}
 	if from := hosts[t.From]; from != nil {
-		c.Link = from.Link
-	}
-	if to := hosts[t.To]; to != nil {
-		c.Link = min(c.Link, to.Link)
+		c.Link = from.CopyLink()
+		if to := hosts[t.To]; to != nil {
+			c.Link = from.CopyLinkTo(&to.Host)
+		}
 	}
 	return c
 }
@@ -80,9 +80,9 @@ func (s *State) whyDisksHoldUp(task *Task, vm VM, t turn) string {
 	// A live move is admitted at its job's whole cap, so it takes turns with the job's restarts.
 	j := task.Parent
 	switch isCapped := j.Limit > 0; {
-	case !task.Cold && isCapped && s.Copies.HasRestartOf(j):
+	case task.Method() != ByRestart && isCapped && s.Copies.HasRestartOf(j):
 		return "the job's cap is taken up by the local disks of a restart"
-	case !task.Cold || vm.DisksID() == "":
+	case task.Method() != ByRestart || vm.DisksID() == "":
 		return ""
 	case task.measuredFor != task.To:
 		s.out.add(MeasureDisks{task, vm.VM, task.To})

@@ -101,7 +101,7 @@ func (s *State) canMakeRoom(t *Task, vm VM) bool {
 	holder := s.holder(vm.Name)
 	isFree := holder == nil && !vm.Move.UnderWay() || holder != nil && holder.Parent.Ahead
 	pauseFits := 2*vm.Policy.MaxSilence < t.Parent.Order.WindowLength()
-	return t.Profiled && !unmovable && isFree && pauseFits && vm.Host == t.From && ferryv1.Runs(vm.State) && !vm.Stale && vm.MayRunOn == "" && s.whyGroupWaits(t) == ""
+	return t.Profiled && t.hold == nil && !unmovable && isFree && pauseFits && vm.Host == t.From && ferryv1.Runs(vm.State) && !vm.Stale && vm.MayRunOn == "" && s.whyGroupWaits(t) == ""
 }
 
 // forgetExtras takes from a draft the extra tasks that match.

@@ -81,9 +81,11 @@ func (j *Job) refusal() *ferryv1.Blocker {
 	return j.Plan.Blockers[i]
 }
 
-// atRisk says why a schedule would not be carried out, or returns nil.
+// atRisk says why a schedule would not be carried out, or why any other job may be late, or returns nil.
 func (j *Job) atRisk() *ferryv1.Blocker {
 	switch {
+	case !j.Ahead && j.Outcome == "":
+		return j.outlook.late
 	case !j.waitsForWindow() && j.Outcome != JobPlanned:
 		return nil
 	case !j.Paused:

@@ -140,7 +140,7 @@ func (s *State) restart(task *Task, reason string) {
 // isWorthTrying reports whether a host, which may be nil, promises more than the task's crawling attempt.
 func (s *State) isWorthTrying(other *plan.Host, task *Task, now time.Time) bool {
 	rate := task.Attempt.CrawlRate(now)
-	if other == nil || s.health.IsSlow(other.Name) && other.Link*fleet.Rate(1-other.ShortIn.Link) < 2*rate {
+	if other == nil || s.health.IsSlow(other.Name) && other.CopyLink()*fleet.Rate(1-other.ShortIn.Link) < 2*rate {
 		return false
 	}
 	return other.Health != plan.Failing || rate.Time(task.Cost().Bytes()-task.Sent) > task.Parent.Cutoff().Sub(now)

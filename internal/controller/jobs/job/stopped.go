@@ -21,31 +21,39 @@ type Reassign struct {
 	Ask bool
 }
 
+// A stoppedVM is what a job has learned of a VM that it may reassign. The next leader learns it anew.
+type stoppedVM struct {
+	refusedBy   []string // the hosts that have said that they could not run it
+	lastRefusal string   // the latest reason that one of those gave
+	whyItStays  string   // empty unless no host may be given the VM
+
+	hasLocalDisks bool
+	copying       string // what is being copied, if anything
+}
+
+func (j *Job) editStopped(vm string, edit func(*stoppedVM)) {
+	known := j.stopped[vm]
+	if edit(&known); j.stopped == nil {
+		j.stopped = map[string]stoppedVM{}
+	}
+	j.stopped[vm] = known
+}
+
 // NoteRefusal keeps a drain from offering a stopped VM to that host again.
 func (j *Job) NoteRefusal(a Reassign, why string) {
-	if j.refusedStopped == nil {
-		j.refusedStopped, j.lastRefusal = map[string][]string{}, map[string]string{}
-	}
-	if why != "" {
-		j.lastRefusal[a.VM.Name] = ": " + why
-	}
-	j.refusedStopped[a.VM.Name] = append(j.refusedStopped[a.VM.Name], a.To)
+	j.editStopped(a.VM.Name, func(vm *stoppedVM) {
+		vm.refusedBy, vm.lastRefusal = append(vm.refusedBy, a.To), cmp.Or(why, vm.lastRefusal)
+	})
 }
 
 // NoteStay has the job leave a stopped VM where it is, and say why.
-func (j *Job) NoteStay(vm, why string) {
-	if j.staying == nil {
-		j.staying = map[string]string{}
-	}
-	j.staying[vm] = why
+func (j *Job) NoteStay(name, why string) {
+	j.editStopped(name, func(vm *stoppedVM) { vm.whyItStays = why })
 }
 
-// NoteLocalDisks is for a stopped VM that has some. Unless it is empty, copy says what is being copied.
-func (j *Job) NoteLocalDisks(vm, copy string) {
-	if j.localDisks == nil {
-		j.localDisks = map[string]string{}
-	}
-	j.localDisks[vm] = copy
+// NoteLocalDisks records that a stopped VM has local disks. Unless it is empty, copying says what is being copied.
+func (j *Job) NoteLocalDisks(name, copying string) {
+	j.editStopped(name, func(vm *stoppedVM) { vm.hasLocalDisks, vm.copying = true, copying })
 }
 
 // ShutDown is why a job leaves a domain alone that is shut off.
@@ -57,13 +65,12 @@ func isShutOffDomain(vm VM) bool {
 
 // takesStopped is canReassign, but a domain goes too once it is known to have local disks.
 func (j *Job) takesStopped(vm VM) bool {
-	_, hasLocalDisks := j.localDisks[vm.Name]
-	return canReassign(vm) || isShutOffDomain(vm) && hasLocalDisks
+	return canReassign(vm) || isShutOffDomain(vm) && j.stopped[vm.Name].hasLocalDisks
 }
 
 // mustInspect reports whether the job has yet to learn if a domain that is shut off has local disks.
 func (j *Job) mustInspect(vm VM) bool {
-	return isShutOffDomain(vm) && !j.takesStopped(vm) && j.staying[vm.Name] == ""
+	return isShutOffDomain(vm) && !j.takesStopped(vm) && j.stopped[vm.Name].whyItStays == ""
 }
 
 // mayMoveWithoutTask reports whether a drain must keep a domain in view. The domain gets a task only if it has local disks.
@@ -73,8 +80,9 @@ func (s *State) mayMoveWithoutTask(vm VM) bool {
 
 // mayOffer reports whether the host is still worth asking to take the stopped VM.
 func (j *Job) mayOffer(vm fleet.VM, h *plan.Host) bool {
-	refused := j.refusedStopped[vm.Name]
-	return j.staying[vm.Name] == "" && len(refused) < maxStoppedRefusals && !slices.Contains(refused, h.Name) && h.Labels.Has(vm.Policy.Require)
+	known := j.stopped[vm.Name]
+	isWorthAsking := known.whyItStays == "" && len(known.refusedBy) < maxStoppedRefusals && !slices.Contains(known.refusedBy, h.Name)
+	return isWorthAsking && h.Labels.Has(vm.Policy.Require) && h.SuitsEngineOf(&vm.Spec)
 }
 
 func (Reassign) action() {}
@@ -93,38 +101,50 @@ func (j *Job) mayReassignTo(h *plan.Host) bool {
 	return h.Open() && h.Memory > 0 && !j.Has(h.Name) && !slices.Contains(j.excluded, h.Name)
 }
 
-// planForStopped says what a drain or a return is going to do with a stopped VM.
-func (j *Job) planForStopped(vm VM, v *View) string {
-	if mustStayStopped(vm) {
-		return staysStopped
+// planForStopped has the task say what its drain or return is going to do with its stopped VM.
+func (t *Task) planForStopped(vm VM, v *View) {
+	if why, stays := t.Parent.mustLeaveAlone(vm, v); stays {
+		t.SetState(TaskSkipped, why)
+	} else {
+		t.reach(toReassign)
 	}
-	if !j.takesStopped(vm) {
-		return ShutDown
-	}
-	if why := j.staying[vm.Name]; why != "" {
-		return why
-	}
-	if j.IsReturn() {
-		return ferryv1.ToReassign
+}
+
+// mustLeaveAlone reports whether a stopped VM can be given to no host, and why.
+func (j *Job) mustLeaveAlone(vm VM, v *View) (why string, stays bool) {
+	known := j.stopped[vm.Name]
+	switch {
+	case mustStayStopped(vm):
+		return staysStopped, true
+	case !j.takesStopped(vm):
+		return ShutDown, true
+	case known.whyItStays != "":
+		return known.whyItStays, true
+	case j.IsReturn():
+		return "", false
 	}
 	for _, h := range v.Fleet { // any order
 		if j.mayReassignTo(h) && j.mayOffer(vm.VM, h) {
-			return ferryv1.ToReassign
+			return "", false
 		}
 	}
-	if refused := j.refusedStopped[vm.Name]; len(refused) > 0 {
-		return fmt.Sprintf("the VM is stopped, and the hosts that were asked, such as %s, could not run it%s", refused[0], j.lastRefusal[vm.Name])
+	switch {
+	case len(known.refusedBy) > 0:
+		why = fmt.Sprintf("the VM is stopped, and the hosts that were asked, such as %s, could not run it", known.refusedBy[0])
+		if known.lastRefusal != "" {
+			why += ": " + known.lastRefusal
+		}
+		return why, true
+	case vm.Policy.Require != "":
+		return "the VM is stopped, and no other host that is open is labelled " + string(vm.Policy.Require), true
 	}
-	if vm.Policy.Require != "" {
-		return "the VM is stopped, and no other host that is open is labelled " + string(vm.Policy.Require)
-	}
-	return "the VM is stopped, and no other host is open"
+	return "the VM is stopped, and no other host is open", true
 }
 
 func (s *State) addDomainsWithLocalDisks(j *Job, v *View) {
-	for name := range fleet.InOrder(j.localDisks) {
-		if vm := v.VMs[name]; j.ByVM[name] == nil && j.takesStopped(vm) {
-			j.Add(vm.Spec, vm.Host).SetState(TaskSkipped, ferryv1.ToReassign)
+	for name, known := range fleet.InOrder(j.stopped) {
+		if vm := v.VMs[name]; known.hasLocalDisks && j.ByVM[name] == nil && j.takesStopped(vm) {
+			j.Add(vm.Spec, vm.Host).reach(toReassign)
 			s.tasks = nil
 		}
 	}
@@ -134,14 +154,17 @@ func (s *State) addDomainsWithLocalDisks(j *Job, v *View) {
 func (j *Job) accountForStoppedVMs(v *View) {
 	for _, t := range j.Tasks {
 		vm := v.VMs[t.VM.Name]
+		wasPassedOver := t.State == TaskSkipped && t.Reason != "" // a task has no reason if its VM had left already
+
+		// A new leader does not know that a domain has local disks, but sees that it has left.
+		hasLeftWithDisks := t.milestone == toReassign && isShutOffDomain(vm) && !j.Has(vm.Host)
 		switch {
-		case t.MakesRoom:
-		case t.State != TaskSkipped || t.Reason == "" || !j.takesStopped(vm) && (t.Reason != ferryv1.ToReassign || !isShutOffDomain(vm) || j.Has(vm.Host)):
+		case t.MakesRoom, !wasPassedOver, !j.takesStopped(vm) && !hasLeftWithDisks:
 		case j.Has(vm.Host):
-			t.SetState(TaskSkipped, j.planForStopped(vm, v))
+			t.planForStopped(vm, v)
 		default:
 			t.To = vm.Host
-			t.SetState(TaskSkipped, ferryv1.Reassigned)
+			t.reach(reassigned)
 		}
 	}
 }
@@ -175,7 +198,7 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 	}
 	site := v.Fleet.Site()
 	for _, t := range j.Tasks {
-		if vm := v.VMs[t.VM.Name]; t.Reason == ferryv1.Reassigned && vm.Stopped && vm.MayHaveDisk() {
+		if vm := v.VMs[t.VM.Name]; t.milestone == reassigned && vm.Stopped && vm.MayHaveDisk() {
 			site.Book(vm.withGroupSpread(), vm.Host)
 		}
 	}
@@ -212,13 +235,13 @@ func (j *Job) hostForStopped(vm VM, site plan.Site, open []*plan.Host) string {
 func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 	for _, t := range j.Tasks {
 		vm := v.VMs[t.VM.Name]
-		switch why := cmp.Or(s.whyNotHome(t, v), j.staying[t.VM.Name]); {
+		switch why := cmp.Or(s.whyNotHome(t, v), j.stopped[t.VM.Name].whyItStays); {
 		case t.State != TaskSkipped || vm.State != ferryv1.Stopped:
 		case why != "":
 			t.SetState(TaskSkipped, why)
 		case vm.Host == t.Within:
 			t.To = vm.Host
-			t.SetState(TaskSkipped, ferryv1.HomeAgain)
+			t.reach(homeAgain)
 		case j.Has(t.Within) && j.mustInspect(vm):
 			all = append(all, Reassign{Job: j, VM: vm.VM})
 		case j.Has(t.Within) && j.takesStopped(vm):
@@ -230,8 +253,8 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 
 // awaitHostForDisks holds a drain up while the only hosts that could take a VM's local disks are silent.
 func (j *Job) awaitHostForDisks(v *View) *ferryv1.Blocker {
-	for name := range fleet.InOrder(j.localDisks) {
-		if vm := v.VMs[name]; !j.IsDrain() || j.Cancellation() != nil || !j.takesStopped(vm) || !j.Has(vm.Host) {
+	for name, known := range fleet.InOrder(j.stopped) {
+		if vm := v.VMs[name]; !known.hasLocalDisks || !j.IsDrain() || j.Cancellation() != nil || !j.takesStopped(vm) || !j.Has(vm.Host) {
 			continue
 		}
 		for _, h := range fleet.InOrder(v.Fleet) {
@@ -251,7 +274,7 @@ func (j *Job) awaitHostForDisks(v *View) *ferryv1.Blocker {
 // have had the first choice of hosts. It returns what holds the job up meanwhile, or nil.
 func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
 	for _, t := range j.Tasks {
-		if t.Reason == ferryv1.ToReassign && !v.VMs[t.VM.Name].Stopped {
+		if t.milestone == toReassign && !v.VMs[t.VM.Name].Stopped {
 			t.SetState(TaskSkipped, "the VM was stopped, and has since been started or deleted")
 		}
 	}
@@ -278,7 +301,7 @@ func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
 		s.out.add(reassign)
 	}
 	for _, reassign := range left {
-		if copy := j.localDisks[reassign.VM.Name]; copy != "" {
+		if copy := j.stopped[reassign.VM.Name].copying; copy != "" {
 			return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: copy, Cure: "allow more time; another job sends only what is still missing"}
 		}
 	}

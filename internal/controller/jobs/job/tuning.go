@@ -54,6 +54,10 @@ const (
 	maxRetryDelay      = 5 * time.Second
 	maxAheadRetryDelay = 5 * time.Minute
 
+	// From the second attempt that has broken a VM's max_silence for nothing, its task waits from maxRetryDelay
+	// up to maxRestAfterSilence. It is a guess.
+	maxRestAfterSilence = time.Minute
+
 	// A destination that has failed is tried once more, after secondChanceDelay, if sending again what
 	// it has kept would take longer than worthSecondChance. The delay lets its agent restart.
 	worthSecondChance = 3 * time.Second
@@ -208,5 +212,33 @@ const (
 	longestUsualDelay = 500 * time.Millisecond
 )
 
-// notablySlower is by what factor the links' last rates must lengthen an estimate before it shows that. It is a guess.
+// notablySlower is by what factor a job must overrun its estimate, before its links count as slow. A drain on sound links
+// overruns by up to a tenth, and a second estimate should be right within a quarter.
 const notablySlower = 1.2
+
+// What a job measures, and when a move is given up for its link's rate. See journal/measured-rates.md.
+const (
+	// A job says nothing of a link that it has used for less than minMeasuredTime. A wait between two of its
+	// moves counts against the link up to longestMeasuredGap, which is what a retry may wait.
+	minMeasuredTime    = 3 * time.Second
+	longestMeasuredGap = 5 * time.Second
+
+	// Attempts that fail within oneIncident of each other have met one fault, which the next job will not.
+	oneIncident = 3 * time.Second
+
+	// An estimate is given twice only if the measured rates lengthen it by this factor.
+	leastShownSlowdown = 1.05
+	maxMeasuredListed  = 10
+
+	// A job is at risk once lateForecasts in a row are late, and it has been watched for a
+	// lateWatchDivisor'th of its window.
+	lateForecasts    = 3
+	lateWatchDivisor = 20
+
+	// A link is taken to stay slow once it has been slow for as long as the job has left, and for minSlowSpell. If an
+	// earlier job found it so too, a recurringSpellDivisor'th of that will do. Even then, a move is given up only
+	// if it would be late with the link to itself, at hopedSpeedup times the most that the link has carried.
+	minSlowSpell          = 5 * time.Second
+	recurringSpellDivisor = 10
+	hopedSpeedup          = 1.5
+)

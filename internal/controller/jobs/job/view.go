@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,9 +93,13 @@ type VM struct {
 	// PoweredOff means that an operator has fenced the only host that can have run the VM.
 	PoweredOff bool
 
+	// HostIsFenced means that Host is fenced. A move that is still open may have taken the VM away before that.
+	HostIsFenced bool
+
 	// MayRunOn names a host that has not reported since a wipe or a restore, and may be the VM's true
 	// host. A move would lock it out. Only a View sets this.
 	MayRunOn string
+	MayRunIn string // that host's rack, if all of it is silent
 
 	// These are the kinds of spread that any VM of its group asks for.
 	GroupSpread, GroupSpreadRacks bool
@@ -120,6 +125,9 @@ type VM struct {
 	// DisksUnsettled means that Host last said that a move of the VM's local disks has not ended there.
 	DisksUnsettled bool
 
+	// Hold is the last to end of those that cover the VM, or nil. It may have ended: see heldAt.
+	Hold *fleet.VMHold
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 
@@ -128,7 +136,7 @@ func (vm VM) unprovenReason() string {
 }
 
 func (vm VM) unprovenCure() string {
-	return fmt.Sprintf("start the agent of %s; or confirm that it is powered off, and run ferry host down %[1]s --fenced", vm.MayRunOn)
+	return fmt.Sprintf("start the agent of %s; or confirm that it is powered off, and run ferry host down %s --fenced", vm.MayRunOn, cmp.Or(vm.MayRunIn, vm.MayRunOn))
 }
 
 // AssumeAnswering returns the fleet as it would be if the silent hosts that are
@@ -152,6 +160,7 @@ func (v *View) assume(matches func(*plan.Host) bool, edit func(*plan.Host)) (ass
 
 // ExpectDrainOf marks the hosts of some places, whose drain is yet to be planned.
 func (v *View) ExpectDrainOf(places []string) {
+	places = fleet.Parts(places...)
 	for _, h := range v.Fleet { // any order
 		h.DrainOrdered = h.DrainOrdered || slices.Contains(places, h.Rack) || slices.Contains(places, h.Name)
 	}

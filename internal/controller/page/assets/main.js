@@ -1,5 +1,6 @@
 // Asks the API once a second, or reads the answers saved in this file, and
-// redraws what has changed. The address holds what is chosen: #job=ID&vm=NAME.
+// redraws what has changed. The address holds what is chosen: #job=ID&vm=NAME,
+// or #tenant=NAME.
 
 const saved = JSON.parse(byId('saved').textContent);
 const link = (job, vm) => `#${new URLSearchParams(vm ? {job, vm} : {job})}`;
@@ -54,6 +55,25 @@ async function refresh() {
   draw();
 }
 
+// A tenant's history may be long, so it is asked for only now and then.
+let askedOfTenant = {};
+async function refreshTenant() {
+  const [tenant, older] = [wanted('tenant'), wanted('older')];
+  if (saved || (askedOfTenant.tenant === tenant && askedOfTenant.older === older && Date.now() - askedOfTenant.at < 10000)) return;
+  const asked = (askedOfTenant = {tenant, older, at: Date.now()});
+  const list = (pageSize, pageToken) => ask('ListMoves', {tenant, pageSize, pageToken});
+  const moves = async () => {
+    const [first, {moves, nextPageToken} = first] = await Promise.all([list(older ? 1 : 100), older ? list(100, older) : undefined]);
+    return {...first, moves, nextPageToken};
+  };
+  const [{holds = []}, past] = await Promise.all([ask('ListVMHolds').catch(() => ({})), tenant && moves().catch((error) => ({error: error.message}))]);
+  if (asked === askedOfTenant) redraw(drawTenant, tenant, past, holds);
+}
+
+byId('tenants').hidden = Boolean(saved);
+byId('tenant-name').value = wanted('tenant') ?? '';
+byId('tenant-name').addEventListener('change', ({target: {value}}) => location.replace(`#${new URLSearchParams({tenant: value.trim()})}`));
+addEventListener('hashchange', refreshTenant);
 addEventListener('hashchange', () => (wanted('job') === latest.job?.order.id ? draw() : refresh()));
 addEventListener('resize', draw);
 
@@ -71,8 +91,8 @@ addEventListener('pointermove', ({target, clientX, clientY}) => {
   tip.style.top = `${Math.min(clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
 });
 
-await refresh();
+await Promise.all([refresh(), refreshTenant()]);
 while (!saved) {
   await new Promise((wake) => setTimeout(wake, 1000));
-  if (!document.hidden) await refresh();
+  if (!document.hidden) await Promise.all([refresh(), refreshTenant()]);
 }

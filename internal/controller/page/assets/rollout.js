@@ -16,9 +16,9 @@ function drawRollout(rollout) {
     heading(`Rollout ${order.id}`, pill(stage), legend(Object.fromEntries(rackStages.map((name) => [`rack-${name}`, name])))),
     meter(rackStages.slice(0, -1).map((name) => [`rack-${name}`, inStage(name) / racks.length])),
     html('div', {class: 'figures'},
-      figure(`${inStage('done')} of ${racks.length}`, 'racks done'),
+      figure(`${inStage('done')} of ${racks.length}`, order.stripe ? 'parts of racks done' : 'racks done'),
       figure(digits(moves), `moves, for ${count(vms, 'VM')}`),
-      figure(order.atOnce, 'racks at once, at most'),
+      order.stripe ? figure(order.stripe, 'hosts of a rack at once, at most') : figure(order.atOnce, 'racks at once, at most'),
       rollout.ended ? figure(time(instant(rollout.ended) - instant(rollout.started)), 'in all') : figure(time(seconds(rollout.estimate)), `to go; due ${date(rollout.due)}`)),
     html('div', {class: 'waves'}, grouped(racks, (r) => (r.wave === 1 ? 'canary' : r.wave ? `wave ${r.wave}` : 'without a wave')).map(([name, all]) =>
       html('div', {}, quiet(name), all.map(drawRolloutRack)))),
@@ -29,4 +29,4 @@ function drawRollout(rollout) {
 const drawRolloutRack = (rack) => html('span', {
   class: `tile rack-${rack.stage}`,
   'data-tip': present([`${rack.name} is ${rack.stage} since ${date(rack.since)}`, `${count(number(rack.moves), 'move')}`, rack.reason]).join('\n'),
-}, rack.name);
+}, rack.name.replace(/\+.*/, '+'));

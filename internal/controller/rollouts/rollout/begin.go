@@ -13,21 +13,33 @@ import (
 
 // This file decides which rack is next, when it begins, and where its VMs go.
 
-// beginRacks begins at most one drain or preparation.
+// beginRacks begins at most one rack's drain or preparation, or the drains of several parts.
 func (s *State) beginRacks() {
-	if s.view.someHostIsUnasked() {
+	if s.view.someHostIsUnasked() || s.isPastCutoff() {
 		return
 	}
+	s.splitParts()
 	s.noteObstacles()
 	queue := s.queue()
 	if len(queue)+len(s.inProgress()) == 0 {
 		s.leaveOutHeldUpRacks()
 	}
-	if i := slices.IndexFunc(queue, s.isDue); i >= 0 && s.hasRoomFor(queue[i]) {
-		s.beginDrain(queue[i])
-		return
+	budget := s.budgetBeside(s.closedRacks())
+	for _, rack := range queue {
+		if !budget.allows(rack) || !s.isDue(rack) {
+			continue
+		}
+		if !s.hasRoomFor(rack) {
+			break
+		}
+		if s.beginDrain(rack); !s.isStriped() {
+			return
+		}
+		budget.spend(rack)
 	}
-	s.copyAhead(queue)
+	if !s.isStriped() { // the room for a part's VMs is in the part that is rebooting
+		s.copyAhead(queue)
+	}
 }
 
 // noteObstacles gives each waiting rack that cannot begin its reason.
@@ -45,7 +57,7 @@ func (s *State) noteObstacles() {
 // leaveOutHeldUpRacks is for when nothing else is left to do. Until then, a rack may still recover.
 func (s *State) leaveOutHeldUpRacks() {
 	for _, rack := range s.RacksIn(ferryv1.RackWaiting) {
-		if s.now.Sub(s.notes[rack.Name].heldUpSince) >= patience(s.Order, deadAfter) {
+		if s.now.Sub(s.notes[rack.Name].heldUpSince) >= patience(s.Order, deadAfter) && !s.awaitsFence(rack) && !s.awaitsEndOfHold(rack) {
 			s.enter(rack, ferryv1.RackLeftOut, rack.Reason)
 		}
 	}
@@ -64,18 +76,27 @@ func (s *State) findObstacle(rack *ferryv1.RolloutRack) *ferryv1.Blocker {
 	for _, h := range hosts {
 		switch {
 		case h.Silent && !h.Down && !h.KnownEmpty:
-			return blocker("start its agent; or if it is powered off, ferry host down "+h.Name+" --fenced", "%s does not answer, and may run VMs", h.Name)
+			return blocker("start its agent", "%s does not answer, and may run VMs; if it is powered off: ferry host evacuate %[1]s --fenced", h.Name)
 		case h.Unmanaged != "" && !h.Silent:
 			return blocker("ferry vm adopt "+h.Unmanaged+" --at "+h.Name, "libvirt runs the domain %s on %s, and Ferry does not manage it", h.Unmanaged, h.Name)
 		}
 	}
-	for _, m := range s.view.Maintenances {
-		overlaps := slices.ContainsFunc(hosts, func(h *Host) bool { return h.Name == m.Place && !h.Silent || h.Rack == m.Place })
-		if overlaps && !s.owns(rack, m) && (m.Held || m.Opens != nil) {
+	for _, m := range s.view.maintenancesOver(hosts) {
+		if !s.owns(rack, m) && (m.Held || s.opensTooSoon(m, rack)) {
 			return blocker("once nothing is at work there, ferry undrain "+m.Place+"; or cancel its schedule", "%s has the maintenance %s of %s", m.Place, m.Name, m.Owner)
 		}
 	}
-	return s.findRiskToControlPlane(rack, s.closedRacks) // isDue waits for those
+	held, _ := s.findHeldVM(rack)
+	return cmp.Or(s.findRiskToControlPlane(rack, s.closedRacks), held) // isDue waits for those racks
+}
+
+// opensTooSoon reports whether a maintenance has a window that could open before the rack is back.
+func (s *State) opensTooSoon(m *ferryv1.Maintenance, rack *ferryv1.RolloutRack) bool {
+	needed := s.Order.ReturnWithin.AsDuration()
+	if rack.Stage != ferryv1.RackDraining && rack.Stage != ferryv1.RackSafe {
+		needed += 2*rack.Estimate.AsDuration() + scheduleMargin
+	}
+	return m.Opens != nil && m.Opens.AsTime().Add(s.view.ClockAhead).Before(s.now.Add(needed))
 }
 
 // queue returns the waiting racks that could begin, in order. One whose drain has failed goes last.
@@ -85,30 +106,24 @@ func (s *State) queue() []*ferryv1.RolloutRack {
 	return queue
 }
 
-// closedRacks returns the racks that count against the budget.
-func (s *State) closedRacks() []*ferryv1.RolloutRack {
-	notYetReopened := slices.DeleteFunc(s.RacksIn(ferryv1.RackWaiting, ferryv1.RackLeftOut), func(rack *ferryv1.RolloutRack) bool { return !s.mustReopen(rack) })
-	return slices.Concat(s.inProgress(), s.RacksIn(ferryv1.RackFailed), notYetReopened)
-}
-
-// budget is how many racks may be closed. The first rack is a canary, and goes alone.
-func (s *State) budget() int {
-	if len(s.RacksIn(ferryv1.RackDone)) == 0 {
-		return 1
-	}
-	return int(s.Order.AtOnce)
-}
-
 func (s *State) isDue(rack *ferryv1.RolloutRack) bool {
-	return !s.now.Before(s.notes[rack.Name].notBefore) && !s.mustReopen(rack) && !s.view.isLive(rack.Job) &&
+	notes := s.notes[rack.Name]
+	return !s.now.Before(notes.notBefore) && (!s.now.Before(notes.crowdedUntil) || len(s.inProgress()) == 0) &&
+		s.fitsInWindow(rack) && !s.mustReopen(rack) && !s.view.isLive(rack.Job) &&
 		!(s.holdsControlPlane(rack) && slices.ContainsFunc(s.closedRacks(), s.holdsControlPlane))
 }
 
-// hasRoomFor reports whether the budget and the fleet allow one more drain. A rack joins others only
+// hasRoomFor reports whether the fleet allows one more drain. A rack joins others only
 // if its VMs need not go to the rack that is next, since those others will soon give room.
 func (s *State) hasRoomFor(rack *ferryv1.RolloutRack) bool {
 	unplanned := slices.DeleteFunc(s.RacksIn(ferryv1.RackDraining), (*ferryv1.RolloutRack).GetJobAccepted)
-	if len(s.closedRacks()) >= s.budget() || len(unplanned) >= admissionsAtOnce || s.view.Submitting[rack.Preparation] {
+	mostUnplanned := admissionsAtOnce
+	if s.isStriped() {
+		if mostUnplanned = partsAdmittedAtOnce; s.movesPerSecond() > mostMovesPerSecond {
+			return false
+		}
+	}
+	if len(unplanned) >= mostUnplanned || s.view.Submitting[rack.Preparation] {
 		return false
 	}
 	_, fits := s.racksToAvoid(rack)
@@ -119,13 +134,16 @@ func (s *State) hasRoomFor(rack *ferryv1.RolloutRack) bool {
 // for its VMs. It reports whether they have it without the very next.
 func (s *State) racksToAvoid(rack *ferryv1.RolloutRack) (avoid []string, fits bool) {
 	isThis := func(other *ferryv1.RolloutRack) bool { return other == rack }
-	next := slices.DeleteFunc(s.queue(), isThis)
 	leaving, closing := s.view.memoryOf(append(slices.DeleteFunc(s.RacksIn(ferryv1.RackDraining), isThis), rack)...)
 	spare := s.view.freeMemory() - leaving - closing
+	if s.isStriped() { // a VM that goes to a waiting part moves twice, whichever that is
+		return nil, spare >= 0
+	}
+	next := slices.DeleteFunc(s.queue(), isThis)
 
 	// Racks outside the rollout are better than any that is waiting. Otherwise the later racks take the VMs.
 	if _, inside := s.view.memoryOf(s.Racks...); s.view.freeMemory()-inside < leaving {
-		unused := max(s.budget()-len(s.closedRacks()), 0)
+		unused := s.budgetBeside(s.closedRacks()).unused()
 		next = next[:min(len(next), unused+int(s.Order.AtOnce))]
 	}
 	for i, other := range next {
@@ -146,7 +164,7 @@ func (s *State) beginDrain(rack *ferryv1.RolloutRack) {
 	rack.Began, rack.EarlierMoves = timestamppb.New(s.now), rack.Moves
 	rack.Job, rack.JobAccepted, rack.JobPaused, rack.Claim = s.nextJobID(rack), false, false, ""
 	s.notes[rack.Name].lastProgress, s.notes[rack.Name].heldUpSince = s.now, time.Time{}
-	s.notes[rack.Name].blockedFromOutside = false
+	s.notes[rack.Name].checked, s.notes[rack.Name].blockedFromOutside = false, false
 }
 
 // copyAhead prepares one waiting rack for each that has been drained and is not yet back, since the links

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +20,8 @@ func (s *State) awaitClaim(rack *ferryv1.RolloutRack) {
 		s.giveBack(rack, s.whyWindingDown())
 	case !own && s.runsCommands():
 		s.enter(rack, ferryv1.RackWaiting, "") // findObstacle names the operator who has taken it over
+	case s.isPastCutoff() && s.runsCommands():
+		s.postpone(rack)
 	case s.hasMaintenanceIn(rack, maintenance.Partial) || s.hasMaintenanceIn(rack, maintenance.Returning):
 		s.notes[rack.Name].foundSafe = time.Time{} // so a claim checks it again
 		if !s.runsCommands() {
@@ -45,6 +46,8 @@ func (s *State) MayClaim(name, claim string, v *View, now time.Time) error {
 		return fmt.Errorf("rollout %s starts no commands now", s.Order.Id)
 	case rack.Stage != ferryv1.RackSafe && !repeated:
 		return fmt.Errorf("%s is %s, and not waiting for its command", name, rack.Stage)
+	case s.isPastCutoff() && !repeated:
+		return fmt.Errorf("%s could not be back before the window of rollout %s ends", name, s.Order.Id)
 	case rack.Doubted && s.showsMaintenance(rack), s.hasForgottenCommand(rack):
 		return fmt.Errorf("%s may have had its command already", name)
 	case !own:
@@ -98,7 +101,7 @@ func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, 
 func (s *State) WillReopen(place, claim string, v *View) (host string) {
 	s.view = v
 	for _, h := range v.hostsOf(place) {
-		rack := cmp.Or(s.Rack(h.Rack), s.Rack(h.Name))
+		rack := s.rackOf(h)
 		if rack == nil || s.Over() || !s.runsCommands() || rack.Job == "" || rack.Stage == ferryv1.RackRunning && rack.Claim == claim {
 			continue
 		}
@@ -109,6 +112,14 @@ func (s *State) WillReopen(place, claim string, v *View) (host string) {
 		}
 	}
 	return ""
+}
+
+// rackOf returns the entry whose turn is the host's, or nil.
+func (s *State) rackOf(h *Host) *ferryv1.RolloutRack {
+	if i := slices.IndexFunc(s.Racks, func(rack *ferryv1.RolloutRack) bool { return rack.Name == h.Rack || fleet.Lists(rack.Name, h.Name) }); i >= 0 {
+		return s.Racks[i]
+	}
+	return nil
 }
 
 // StaysClosedAfter reports whether a host with these holds still needs an operator's word to open, once a
@@ -135,6 +146,7 @@ func (s *State) followCommand(rack *ferryv1.RolloutRack) {
 	switch {
 	case s.now.Sub(s.notes[rack.Name].lastHeard) > ferryv1.ClaimLease:
 		s.fail(rack, "the terminal that ran its command is gone, and the command may still be running")
+		rack.ClaimLapsed = true
 	case s.now.Sub(s.Due.AsTime()) > s.Order.ReturnWithin.AsDuration():
 		s.fail(rack, "its command is still running, long after the deadline")
 	}
@@ -144,6 +156,9 @@ func (s *State) followCommand(rack *ferryv1.RolloutRack) {
 func (s *State) Release(req *ferryv1.ReleaseRackRequest, v *View, now time.Time) {
 	s.look(v, now)
 	rack := s.Rack(req.Rack)
+	if rack.GetClaim() == req.Claim && req.Result == ferryv1.CommandSucceeded {
+		s.takeBackEnd(rack)
+	}
 	wasGivenUp := rack.GetStage() == ferryv1.RackFailed
 	switch {
 	case s.Over() || rack.GetClaim() != req.Claim || rack.Stage != ferryv1.RackRunning && rack.Stage != ferryv1.RackFailed:
@@ -156,7 +171,7 @@ func (s *State) Release(req *ferryv1.ReleaseRackRequest, v *View, now time.Time)
 	case rack.Stage == ferryv1.RackRunning:
 		s.fail(rack, "its command failed: "+req.Reason)
 	default:
-		rack.Reason = clip("its command failed: " + req.Reason)
+		rack.Reason, rack.ClaimLapsed = clip("its command failed: "+req.Reason), false
 	}
 	if wasGivenUp && rack.Stage != ferryv1.RackFailed {
 		s.acquit(rack)

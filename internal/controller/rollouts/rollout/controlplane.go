@@ -27,6 +27,7 @@ func placeControlPlane(order *ferryv1.RolloutOrder, v *View) error {
 			return noSuchPlace(named)
 		case err != nil:
 			operatorHasSaid = true
+		case order.Stripe > 0: // which powers off hosts, and no other machine of their racks
 		case len(v.hostsOf(rack)) > 0 && rack != "" && v.host(v.placeOf(named)) == nil:
 			racks = append(racks, rack)
 			inRacks++

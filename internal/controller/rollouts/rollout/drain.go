@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file follows a rack's jobs and its maintenance, until the rack is safe or is given up.
@@ -37,10 +38,10 @@ func (s *State) advance(rack *ferryv1.RolloutRack) {
 	default:
 		s.reopen(rack)
 	}
-	if rack.Stage != ferryv1.RackDraining && rack.Stage != ferryv1.RackRunning && !s.AwaitsReboot(rack.Name, s.view) {
+	if rack.Stage != ferryv1.RackDraining && rack.Stage != ferryv1.RackRunning && !s.awaitsReboot(rack) {
 		s.cancel(rack, rack.Job)
 	}
-	isNext := rack.Stage == ferryv1.RackWaiting && s.mayBeginWork() && !s.isHeldUpForLong(rack)
+	isNext := rack.Stage == ferryv1.RackWaiting && s.mayBeginWork() && !s.isHeldUpForLong(rack) && !s.isPastCutoff()
 	if !isNext && rack.Stage != ferryv1.RackDraining {
 		s.cancel(rack, rack.Preparation)
 	}
@@ -48,13 +49,13 @@ func (s *State) advance(rack *ferryv1.RolloutRack) {
 
 func (s *State) isHeldUpForLong(rack *ferryv1.RolloutRack) bool {
 	since := s.notes[rack.Name].heldUpSince
-	return !since.IsZero() && s.now.Sub(since) >= patience(s.Order, deadAfter)
+	return !since.IsZero() && s.now.Sub(since) >= patience(s.Order, deadAfter) && !s.awaitsFence(rack)
 }
 
 // jobPrefix begins the id of each of a rack's jobs.
 func (s *State) jobPrefix(rack *ferryv1.RolloutRack) string {
-	if fitsInJobID.MatchString(rack.Name) {
-		return s.Order.Id + "." + rack.Name + "."
+	if first := fleet.Parts(rack.Name)[0]; fitsInJobID.MatchString(first) {
+		return s.Order.Id + "." + first + "."
 	}
 	return fmt.Sprintf("%s._%d.", s.Order.Id, slices.Index(s.Racks, rack))
 }
@@ -73,18 +74,28 @@ func holdReason(order *ferryv1.RolloutOrder) string {
 	return clip(strings.TrimSuffix("rollout "+order.Id+": "+order.Reason, ": "))
 }
 
+// drainOf returns a drain with the rollout's limits.
+func (s *State) drainOf(rack *ferryv1.RolloutRack) *ferryv1.Order {
+	order := s.Order.DrainOf(rack.Name)
+	order.Rollout, order.Reason, order.Exclude = s.Order.Id, holdReason(s.Order), slices.DeleteFunc(fleet.Parts(order.Exclude...), s.view.lacks)
+	order.Bandwidth *= s.shareOfCap(rack)
+	return order
+}
+
 // submit orders a rack's drain or its preparation.
 func (s *State) submit(rack *ferryv1.RolloutRack, id string) {
-	order := &ferryv1.Order{
-		Id: id, Drain: rack.Name, Prepare: id == rack.Preparation, Deadline: durationpb.New(s.Due.AsTime().Sub(s.now)),
-		Rollout: s.Order.Id, Reason: holdReason(s.Order),
+	order := s.drainOf(rack)
+	order.Id, order.Prepare = id, id == rack.Preparation
+	order.Deadline = durationpb.New(s.drainDeadline())
+	preferred := s.RacksIn(ferryv1.RackDone)
+	if s.isStriped() {
+		preferred = s.partsToPrefer(rack)
 	}
-	for _, done := range s.RacksIn(ferryv1.RackDone) {
-		order.Prefer = append(order.Prefer, done.Name)
+	for _, done := range preferred {
+		order.Prefer = append(order.Prefer, fleet.Parts(done.Name)...)
 	}
-	order.Avoid, _ = s.racksToAvoid(rack)
-	isGone := func(place string) bool { return len(s.view.hostsOf(place)) == 0 }
-	order.Prefer, order.Avoid = slices.DeleteFunc(order.Prefer, isGone), slices.DeleteFunc(order.Avoid, isGone)
+	avoided, _ := s.racksToAvoid(rack)
+	order.Prefer, order.Avoid = slices.DeleteFunc(order.Prefer, s.view.lacks), slices.DeleteFunc(fleet.Parts(avoided...), s.view.lacks)
 	s.do(Action{Kind: Submit, Rack: rack.Name, Job: id, Order: order})
 }
 
@@ -98,7 +109,7 @@ func (s *State) cancel(rack *ferryv1.RolloutRack, job string) {
 // One that an operator has joined with a drain is that operator's, who may have been told that it is safe.
 func (s *State) holdOn(rack *ferryv1.RolloutRack) (held, own bool) {
 	own = true
-	for _, m := range s.view.Maintenances {
+	for _, m := range s.view.maintenancesNaming(fleet.Parts(rack.Name)[0]) {
 		if m.Place == rack.Name && m.Held {
 			held, own = true, own && s.owns(rack, m)
 		}
@@ -140,11 +151,14 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 	}
 	progress := job.GetProgress()
 	advances := notes.moves != rack.Moves || notes.done != progress.GetDone() || progress.GetCopiesStoppedDisks() || progress.GetRestartsVms()
-	if advances || job.GetPaused() || !rack.JobAccepted || s.hasMaintenanceIn(rack, maintenance.Returning) {
+	if advances || s.awaitsFence(rack) || job.GetPaused() || !rack.JobAccepted || s.hasMaintenanceIn(rack, maintenance.Returning) {
 		notes.lastProgress, notes.moves, notes.done = s.now, rack.Moves, progress.GetDone()
 	}
 	held, _ := s.holdOn(rack)
 	live := s.view.isLive(rack.Job)
+	if !live && !notes.checked { // the wait for other racks' checks is not its fault
+		notes.lastProgress = s.now
+	}
 	allowed := patience(s.Order, stuckAfter) + deadAfter
 	if live {
 		allowed += 2 * job.Plan.GetEstimate().AsDuration()
@@ -156,6 +170,9 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 	case s.isWindingDown():
 		s.giveBack(rack, s.whyWindingDown())
 	case rack.JobAccepted && !s.runsCommands() && s.hasMaintenanceIn(rack, maintenance.Returning):
+	case !rack.JobAccepted && rack.Retried && (s.isPastCutoff() || s.now.Before(notes.notBefore)): // it waits, and stays closed
+	case s.isPastCutoff() && (!rack.JobAccepted || s.runsCommands() && !live):
+		s.postpone(rack)
 	case !rack.JobAccepted && !s.mayBeginWork() && !held:
 		s.giveBack(rack, "")
 	case !rack.JobAccepted && obstacle != nil: // or its drain could join an operator's maintenance
@@ -167,6 +184,8 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 		s.giveBack(rack, cancellerOf(job)+" has cancelled its drain")
 	case s.isHeldUpForLong(rack):
 		s.setBack(rack, obstacle.Reason)
+	case !live && s.isCanaryOnTrial() && !s.followsDonePart(rack):
+		notes.lastProgress = s.now
 	case !live && notes.blockedFromOutside: // and so would any other rack be
 		if !s.mayBeginWork() {
 			notes.lastProgress = s.now
@@ -210,6 +229,9 @@ func (s *State) pauseWithRollout(rack *ferryv1.RolloutRack, job *ferryv1.Job) {
 func (s *State) NoteAnswer(a Action, job *ferryv1.Job, v *View, now time.Time) {
 	s.look(v, now)
 	rack := s.Rack(a.Rack)
+	if rack == nil { // it has been split
+		return
+	}
 	if a.Job == rack.Preparation {
 		s.notes[rack.Name].prepared = true // a drain needs no copies, so a refusal costs only time
 	}
@@ -220,8 +242,12 @@ func (s *State) NoteAnswer(a Action, job *ferryv1.Job, v *View, now time.Time) {
 	case job.Outcome != ferryv1.Refused:
 		rack.JobAccepted = true
 	case len(s.inProgress()) > 1 && slices.Contains([]string{"room", "spread", "deadline"}, b.Kind):
-		s.crowded = true
+		if s.crowded = !s.isStriped(); s.isStriped() { // the other racks' parts have their own room
+			s.notes[rack.Name].crowdedUntil = now.Add(patience(s.Order, crowdedFor))
+		}
 		s.giveBack(rack, b.Reason)
+	case b.Kind == "deadline" && s.mayHaveMoreTimeLater():
+		s.postpone(rack)
 	default:
 		s.setBack(rack, b.Reason)
 	}
@@ -232,6 +258,10 @@ func (s *State) NoteAnswer(a Action, job *ferryv1.Job, v *View, now time.Time) {
 func (s *State) NoteCheck(a Action, blockers []*ferryv1.Blocker, drain *ferryv1.Job, v *View, now time.Time) {
 	s.look(v, now)
 	rack := s.Rack(a.Rack)
+	if rack == nil { // it has been split
+		return
+	}
+	s.notes[rack.Name].checked = s.notes[rack.Name].checked || a.Job == rack.Job
 	risk := s.findRiskToControlPlane(rack, s.closedRacks)
 	switch {
 	case a.Job != rack.Job || rack.Stage != ferryv1.RackDraining:

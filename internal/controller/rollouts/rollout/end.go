@@ -28,7 +28,7 @@ func (s *State) endIfSettled() {
 		return
 	}
 	for _, rack := range s.RacksIn(ferryv1.RackFailed) {
-		if rack.Reason == mayHaveBeenClaimed && !s.isWindingDown() {
+		if rack.ClaimForgotten && !s.isWindingDown() {
 			s.stop("only an operator can tell whether the command has run for " + rack.Name)
 			return
 		}
@@ -45,6 +45,14 @@ func (s *State) endIfSettled() {
 		s.Stage, s.Reason = ferryv1.Partial, ""
 	default:
 		s.Stage, s.Reason = ferryv1.RolloutDone, ""
+	}
+}
+
+// takeBackEnd lets a rollout go on that has ended only for want of a rack's late word. It leaves one
+// alone whose end an operator has been shown, and may have acted on.
+func (s *State) takeBackEnd(rack *ferryv1.RolloutRack) {
+	if s.Stage == ferryv1.Partial && rack.ClaimLapsed && !s.Acknowledged && !s.isWindingDown() {
+		s.Stage, s.Ended, s.Leftovers, s.Kernels, s.Qemus = ferryv1.Running, nil, nil, nil, nil
 	}
 }
 
@@ -92,6 +100,13 @@ func (s *State) takeCensus() {
 			if !covered[h.Name] {
 				leave("host", h.Name, "joined "+rack.Name+" after that rack's turn")
 			}
+		}
+	}
+	for i := range s.view.Hosts {
+		h := &s.view.Hosts[i]
+		isMeant := s.Order.All && h.Memory > 0 || slices.Contains(s.Order.Racks, h.Rack)
+		if s.isStriped() && isMeant && !covered[h.Name] && !isExcluded(h, s.Order) {
+			leave("host", h.Name, "joined the fleet after the rollout was ordered")
 		}
 	}
 	for _, guest := range s.view.Guests() {

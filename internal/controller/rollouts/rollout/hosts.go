@@ -63,7 +63,10 @@ func (s *State) showsMaintenance(rack *ferryv1.RolloutRack) bool {
 // AwaitsReboot reports whether a rack has had its command, and some host has yet to show the reboot that follows.
 func (s *State) AwaitsReboot(name string, v *View) bool {
 	s.view = v
-	rack := s.Rack(name)
+	return s.awaitsReboot(s.Rack(name))
+}
+
+func (s *State) awaitsReboot(rack *ferryv1.RolloutRack) bool {
 	return rack.GetStage() == ferryv1.RackReturning && rack.Claim != "" && s.Reboots &&
 		slices.ContainsFunc(s.expected(rack), func(h *ferryv1.RolloutHost) bool { return !s.hasRebooted(rack, h) })
 }
@@ -216,15 +219,17 @@ func (s *State) everyHostIsTakenOver(rack *ferryv1.RolloutRack) bool {
 	})
 }
 
+const wasTakenOver = "it has had its command, but another drain has taken it over"
+
 // noteTakeover is for a rack that is back, and that the rollout may not reopen. One such rack is an operator's
 // business. If it is the canary or the second, the command may be the cause, so the rack counts against the budget.
 func (s *State) noteTakeover(rack *ferryv1.RolloutRack) {
-	const reason = "it has had its command, but another drain has taken it over"
-	if len(s.RacksIn(ferryv1.RackDone)) == 0 || slices.ContainsFunc(s.Racks, func(other *ferryv1.RolloutRack) bool { return other.Reason == reason }) {
-		s.enter(rack, ferryv1.RackFailed, reason)
-	} else {
-		s.enter(rack, ferryv1.RackLeftOut, reason)
+	stage := ferryv1.RackLeftOut
+	if len(s.RacksIn(ferryv1.RackDone)) == 0 || slices.ContainsFunc(s.Racks, (*ferryv1.RolloutRack).GetTakenOver) {
+		stage = ferryv1.RackFailed
 	}
+	s.enter(rack, stage, wasTakenOver)
+	rack.TakenOver = true
 }
 
 // isBeingReopened reports whether the rack's maintenance has ended, and some host's record has yet to follow.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,6 +40,21 @@ func TestALateSuccessLiftsTheStopThatItsAbsenceCaused(t *testing.T) {
 				w.expect("the commands and the failures", []any{w.ran, w.Failures}, "[[r0 r1 r2 r3] 0]")
 			}
 		}
+	}
+}
+
+// Bug 1562.
+func TestALateSuccessOfTheLastRackCountsUntilAnOperatorHasSeenTheEnd(t *testing.T) {
+	for isSeen, want := range map[bool]string{false: "done[]", true: "partial[r3]"} {
+		w := newWorld(t, 4, 2)
+		w.command = func(rack string) string { return map[bool]string{true: w.reboot(rack)}[rack != "r3"] }
+		w.start(&order{}).reach(ferryv1.Partial)
+		if w.lead(w.Rollout); isSeen {
+			w.steer(ferryv1.SteerAcknowledge)
+		}
+		w.release("r3", "mine", ferryv1.CommandSucceeded)
+		w.until("the end", w.Over)
+		w.expect("the outcome and the closed racks", fmt.Sprint(w.Stage, w.closed()), want)
 	}
 }
 

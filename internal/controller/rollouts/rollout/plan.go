@@ -26,8 +26,10 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 	var untried []*ferryv1.RolloutRack
 	for _, rack := range s.Racks {
 		if b := s.findObstacle(rack); b != nil {
-			s.Blockers, rack.Reason, blocked[rack] = append(s.Blockers, b), b.Reason, true
-		} else {
+			s.Blockers, rack.Reason = append(s.Blockers, b), b.Reason
+			blocked[rack] = b.Kind != ferryv1.BlockedByHold || !s.awaitsEndOfHold(rack)
+		}
+		if !blocked[rack] {
 			untried = append(untried, rack)
 		}
 	}
@@ -46,12 +48,12 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 		untried = untried[len(batch):]
 		var orders []*ferryv1.Order
 		for _, rack := range batch {
-			orders = append(orders, &ferryv1.Order{Drain: rack.Name, DryRun: true, Deadline: s.Order.Deadline})
+			orders = append(orders, s.trialOf(rack))
 		}
 		for i, job := range try(orders) {
 			rack := batch[i]
 			if job.Outcome == ferryv1.Refused {
-				s.Blockers, rack.Reason, blocked[rack] = append(s.Blockers, job.Plan.GetBlockers()...), clip(refusalOf(job).Reason), true
+				s.Blockers, rack.Reason, blocked[rack] = append(s.Blockers, s.blockersOf(job)...), clip(refusalOf(job).Reason), true
 				continue
 			}
 			if s.Order.DryRun {
@@ -88,6 +90,26 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 	}
 }
 
+// trialOf returns the dry run of a rack's drain, with all the time that one could have.
+func (s *State) trialOf(rack *ferryv1.RolloutRack) *ferryv1.Order {
+	order := s.drainOf(rack)
+	order.DryRun, order.Deadline, order.Rollout = true, s.Order.Deadline, s.Order.Id
+	if !s.windows.IsAlwaysOpen() {
+		order.Deadline = durationpb.New(min(s.Order.Deadline.AsDuration(), s.longestDrain()))
+	}
+	return order
+}
+
+// blockersOf returns the blockers of such a trial, with the cures that a rollout has.
+func (s *State) blockersOf(trial *ferryv1.Job) []*ferryv1.Blocker {
+	for _, b := range trial.Plan.GetBlockers() {
+		if b.Kind == "deadline" && !s.windows.IsAlwaysOpen() {
+			b.Cure = fmt.Sprintf("widen --window, whose last %v is kept for the command and the reboot; or lower --return-within", s.turnaround())
+		}
+	}
+	return trial.Plan.GetBlockers()
+}
+
 // Refuse ends a rollout that has not been started.
 func (s *State) Refuse(b *ferryv1.Blocker, now time.Time) {
 	s.Stage, s.Reason, s.Ended = ferryv1.Refused, b.Reason, timestamppb.New(now)
@@ -98,7 +120,14 @@ func (s *State) findRefusal(doable []*ferryv1.RolloutRack) *ferryv1.Blocker {
 	if len(doable) == 0 {
 		return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: "none of the racks can be drained"}
 	}
-	if needed := timeOfWaves(doable, 0); needed > s.Order.Deadline.AsDuration() {
+	needed := timeOfWaves(doable, 0)
+	if !s.windows.IsAlwaysOpen() && needed >= s.timeForDrains() {
+		return &ferryv1.Blocker{
+			Kind: "deadline", Cure: "raise --deadline or --at-once, or widen --window",
+			Reason: fmt.Sprintf("the drains alone would take %v, and the windows before the deadline leave them %v", needed.Round(time.Second), s.timeForDrains().Round(time.Second)),
+		}
+	}
+	if needed > s.Order.Deadline.AsDuration() {
 		return &ferryv1.Blocker{
 			Kind: "deadline", Cure: "raise --deadline or --at-once",
 			Reason: fmt.Sprintf("the drains alone would take %v, and the deadline is %v", needed.Round(time.Second), s.Order.Deadline.AsDuration()),
@@ -131,17 +160,18 @@ func (s *State) extrapolate(plan *ferryv1.Plan, sample, rack *ferryv1.RolloutRac
 // fit the budget and the fleet's free memory, and only one of them may hold the control plane.
 func (s *State) planWaves(racks []*ferryv1.RolloutRack) {
 	racks = slices.Clone(racks)
-	for wave, budget := int32(1), int32(1); len(racks) > 0; wave, budget = wave+1, s.Order.AtOnce {
+	for wave := int32(1); len(racks) > 0; wave++ {
 		var taken []*ferryv1.RolloutRack
-		spare := s.view.freeMemory()
+		spare, budget := s.view.freeMemory(), newBudget(s.Order, wave == 1)
 		racks = slices.DeleteFunc(racks, func(rack *ferryv1.RolloutRack) bool {
-			if len(taken) >= int(budget) {
+			if !budget.allows(rack) {
 				return false
 			}
 			used, free := s.view.memoryOf(rack)
 			if len(taken) > 0 && used+free > spare || s.holdsControlPlane(rack) && slices.ContainsFunc(taken, s.holdsControlPlane) {
 				return false
 			}
+			budget.spend(rack)
 			rack.Wave, taken, spare = wave, append(taken, rack), spare-used-free
 			return true
 		})

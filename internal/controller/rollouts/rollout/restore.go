@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -26,13 +25,13 @@ func (s *State) followStore() bool {
 	}
 	switch s.DoubtedUnder = cmp.Or(s.DoubtedUnder, s.view.Incarnation); {
 	case s.view.Intact && s.Incarnation != "" && s.DoubtedUnder == s.view.Incarnation: // Intact speaks only of the last beginning
-		if s.adoptIncarnation(); strings.HasPrefix(s.Reason, mayHaveForgotten) {
+		if s.adoptIncarnation(); s.PausedByStore {
 			s.endPause()
 		}
 	case s.isWindingDown():
 		s.catchUpWithFleet()
 	case s.Stage == ferryv1.Running:
-		s.Stage, s.Reason = ferryv1.RolloutPaused, mayHaveForgotten
+		s.Stage, s.Reason, s.PausedByStore = ferryv1.RolloutPaused, mayHaveForgotten, true
 	}
 	return s.Incarnation == s.view.Incarnation
 }
@@ -57,14 +56,19 @@ func (s *State) catchUpWithFleet() {
 		case inService && s.showsMaintenance(rack):
 			s.enter(rack, ferryv1.RackReturning, "")
 		case own && !inService && s.runsCommands():
-			rack.Doubted = false // an operator decides
-			s.enter(rack, ferryv1.RackFailed, mayHaveBeenClaimed)
+			s.failForForgottenClaim(rack)
 		case own && !s.view.isLive(rack.Job):
 			s.beginDrain(rack)
 		case !held && !s.view.isLive(rack.Job):
 			s.enter(rack, ferryv1.RackWaiting, rack.Reason)
 		}
 	}
+}
+
+// failForForgottenClaim leaves it to an operator to find out whether the rack's command has run.
+func (s *State) failForForgottenClaim(rack *ferryv1.RolloutRack) {
+	s.enter(rack, ferryv1.RackFailed, mayHaveBeenClaimed)
+	rack.Doubted, rack.ClaimForgotten = false, true
 }
 
 // followHosts is for a rack that has yet to get its command. The record follows its hosts' boots, so that
@@ -76,8 +80,7 @@ func (s *State) followHosts(rack *ferryv1.RolloutRack) {
 	}
 	if s.hasForgottenCommand(rack) {
 		if held, _ := s.holdOn(rack); held || s.view.isLive(rack.Job) {
-			rack.Doubted = false // an operator decides
-			s.enter(rack, ferryv1.RackFailed, mayHaveBeenClaimed)
+			s.failForForgottenClaim(rack)
 		} else {
 			s.enter(rack, ferryv1.RackLeftOut, "its command was started, and the store has forgotten how that ended")
 		}
@@ -106,7 +109,7 @@ func (s *State) mayOnlyHaveCrashed(rack *ferryv1.RolloutRack) bool {
 // reboot that follows. That takes a loss of the store and of every controller's memory.
 func (s *State) keepClosedForCommand(rack *ferryv1.RolloutRack) {
 	notes := s.notes[rack.Name]
-	if rack.Stage != ferryv1.RackRunning && !s.AwaitsReboot(rack.Name, s.view) {
+	if rack.Stage != ferryv1.RackRunning && !s.awaitsReboot(rack) {
 		return
 	}
 	if held, _ := s.holdOn(rack); held || s.view.isLive(rack.Job) || s.now.Before(notes.notBefore) {
@@ -119,7 +122,7 @@ func (s *State) keepClosedForCommand(rack *ferryv1.RolloutRack) {
 
 // ShowsEveryClaim reports whether a record is sure to say so if a command runs in the rack.
 func ShowsEveryClaim(record *ferryv1.Rollout, rack, incarnation string) bool {
-	return record.Incarnation == incarnation && record.Rack(rack).GetReason() != mayHaveBeenClaimed
+	return record.Incarnation == incarnation && !record.Rack(rack).GetClaimForgotten()
 }
 
 // DoubtSafety is for showing a record from before the store began again. Its racks may have been reopened
@@ -156,6 +159,7 @@ func PutBack(saved *ferryv1.Rollout) (*ferryv1.Rollout, error) {
 	if !slices.Contains(live, saved.Stage) || saved.Over() || !saved.Started.IsValid() || !saved.Due.IsValid() || saved.Order.AtOnce < 1 || slices.ContainsFunc(saved.Racks, isOdd) {
 		return nil, errors.New("that is not the record of a rollout under way")
 	}
+	Upgrade(saved)
 	saved.Incarnation = ""
 	return saved, nil
 }

@@ -102,3 +102,24 @@ func TestARestoreRepeatsNoCommandThatHasLeftNoTrace(t *testing.T) {
 	w.until("the rollout ends or stops", func() bool { return w.Over() || w.Stage == ferryv1.RolloutStopped })
 	w.expect("commands", w.ran, "[r0 r1 r2]")
 }
+
+func TestAReleasedRecordKeepsItsDoubts(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.command = func(string) string { return "" }
+	w.start(&order{}).reachRack("r0", ferryv1.RackSafe)
+	w.restore(proto.CloneOf(w.Rollout))
+	w.expect("the doubt", []any{w.Rack("r0").ClaimForgotten}, "[true]")
+	w.Rack("r0").ClaimForgotten, w.Rack("r0").Reason = false, "the store may have forgotten that its command was started"
+	Upgrade(w.Rollout)
+	if ShowsEveryClaim(w.Rollout, "r0", w.v.Incarnation) {
+		t.Error("the record passes for complete:", w.Rack("r0"))
+	}
+
+	w = newWorld(t, 3, 2).start(&order{})
+	w.v.Incarnation = "restarted"
+	w.reach(ferryv1.RolloutPaused)
+	w.PausedByStore, w.v.Intact = false, true
+	w.Reason = "the store has begun again, and may have forgotten part of the rollout"
+	Upgrade(w.Rollout)
+	w.reach(ferryv1.RolloutDone)
+}

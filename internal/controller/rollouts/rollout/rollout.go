@@ -4,6 +4,8 @@
 //	   ↓                           ↓
 //	left-out ←───────────────── failed
 //
+// In stripes, a part of a rack takes those stages in place of the rack: see stripes.go.
+//
 // A rollout is one record. Each Step compares that record with the fleet, changes it, and returns
 // what is to be done: ordinary drains, checks and undrains. The caller stores the record before it
 // acts, and Step repeats an action until the fleet shows its effect. So a new leader needs only the record.
@@ -19,12 +21,14 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/rollouts/window"
 )
 
 // A State is a rollout's record, and what one leader has noticed about it. It is not safe for concurrent use.
 type State struct {
 	*ferryv1.Rollout
 
+	windows window.Daily
 	resumed time.Time         // when this leader took the rollout over; no timeout counts from earlier
 	notes   map[string]*notes // by rack
 	crowded bool              // a drain has been refused that may fit once another rack is reopened
@@ -39,6 +43,7 @@ type State struct {
 type notes struct {
 	heldUpSince  time.Time         // of a waiting rack that cannot begin
 	notBefore    time.Time         // of a waiting rack whose drain has failed
+	crowdedUntil time.Time         // of a waiting part whose drain may fit once others have ended
 	lastProgress time.Time         // of a draining rack
 	moves        int32             // as of lastProgress
 	done         float64           // likewise, the share of its drain
@@ -46,13 +51,20 @@ type notes struct {
 	foundSafe    time.Time         // by a Check
 	paths        map[string]string // by returning host that has been tried: what fails, if anything
 	prepared     bool              // the order to copy ahead has been answered
+	extended     extension
 
+	checked            bool // since its latest drain began
 	blockedFromOutside bool // by its last Check
 }
 
 // Resume takes over a rollout from its record, which the State then owns.
 func Resume(record *ferryv1.Rollout, now time.Time) *State {
 	s := &State{Rollout: record, resumed: now, notes: map[string]*notes{}}
+	var err error
+	if s.windows, err = window.Parse(s.Order.Windows, s.Order.TimeZone); err != nil && !s.Over() {
+		// To go on as if there were no window would pause VMs by day.
+		s.Stage, s.Reason = ferryv1.RolloutCancelling, clip("this controller cannot read its window: "+err.Error())
+	}
 	for _, rack := range s.Racks {
 		s.notes[rack.Name] = &notes{lastProgress: now, lastHeard: now}
 	}
@@ -69,6 +81,9 @@ type Action struct {
 	Job   string         // the job that it concerns
 	Order *ferryv1.Order // for Submit
 	Hosts []string       // for Ask, TryPaths and Cordon
+	Due   time.Time      // for ExtendJob
+
+	length time.Duration // the rollout's, for ExtendJob
 }
 
 // A Kind is one sort of Action.
@@ -81,8 +96,9 @@ const (
 	PauseJob  Kind = "pause"
 	ResumeJob Kind = "resume"
 	CancelJob Kind = "cancel"
-	Ask       Kind = "ask" // for the hosts' reports
-	TryPaths  Kind = "try" // whether moves and packets reach the hosts; then call NotePaths
+	ExtendJob Kind = "extend" // then call NoteExtended
+	Ask       Kind = "ask"    // for the hosts' reports
+	TryPaths  Kind = "try"    // whether moves and packets reach the hosts; then call NotePaths
 	Cordon    Kind = "cordon"
 	Reopen    Kind = "reopen"
 )
@@ -109,15 +125,19 @@ func (s *State) Step(v *View, now time.Time) []Action {
 	for _, rack := range s.Racks {
 		s.advance(rack)
 	}
+	s.extendDrains()
 	s.stopIfBudgetIsSpent()
 	if s.mayBeginWork() {
 		s.beginRacks()
 	}
+	s.noteNextWindow()
 	s.endIfSettled()
 	return s.actions
 }
 
-func (s *State) look(v *View, now time.Time) { s.view, s.now, s.actions = v, now, nil }
+func (s *State) look(v *View, now time.Time) {
+	s.view, s.now, s.actions, v.maxFill = v, now, nil, s.Order.MaxFill
+}
 
 func (s *State) do(a Action) { s.actions = append(s.actions, a) }
 
@@ -131,7 +151,24 @@ func (s *State) isWindingDown() bool {
 
 func (s *State) enter(rack *ferryv1.RolloutRack, stage, reason string) {
 	rack.Stage, rack.Since, rack.Reason = stage, timestamppb.New(s.now), clip(reason)
+	rack.ClaimForgotten = rack.ClaimForgotten && stage == ferryv1.RackLeftOut
+	rack.TakenOver = rack.TakenOver && stage == ferryv1.RackLeftOut
+	rack.ClaimLapsed = false
 	s.notes[rack.Name].paths = nil
+	s.timeWork(rack)
+}
+
+// timeWork follows a rack from the start of its work until it is done, for the next racks' cutoff.
+func (s *State) timeWork(rack *ferryv1.RolloutRack) {
+	switch {
+	case s.windows.IsAlwaysOpen(), rack.Stage == ferryv1.RackReturning:
+	case rack.Stage == ferryv1.RackRunning, rack.Stage == ferryv1.RackSafe && !s.runsCommands():
+		rack.WorkBegan = timestamppb.New(s.now)
+	case rack.Stage == ferryv1.RackDone:
+		s.noteTurnaround(rack)
+	default:
+		rack.WorkBegan = nil
+	}
 }
 
 // timeIn is how long this leader has seen the rack in its stage.

@@ -100,7 +100,7 @@ func (s *State) pause(reason string) {
 
 func (s *State) endPause() {
 	reason := s.StopReason
-	s.Stage, s.Reason, s.StopReason = ferryv1.Running, "", ""
+	s.Stage, s.Reason, s.StopReason, s.PausedByStore = ferryv1.Running, "", "", false
 	isStopped := reason != "" && s.enterStop(reason)
 	s.StoppedByFailures = s.StoppedByFailures && isStopped
 }
@@ -110,10 +110,11 @@ func (s *State) stopIfBudgetIsSpent() {
 	if len(failed) == 0 || len(waiting) == 0 {
 		return
 	}
+	budget := s.budgetBeside(failed)
 	mayBegin := func(rack *ferryv1.RolloutRack) bool {
-		return !s.holdsControlPlane(rack) || !slices.ContainsFunc(failed, s.holdsControlPlane)
+		return budget.allows(rack) && (!s.holdsControlPlane(rack) || !slices.ContainsFunc(failed, s.holdsControlPlane))
 	}
-	if queue := s.queue(); len(failed) >= s.budget() || len(s.inProgress()) == 0 && len(queue) > 0 && !slices.ContainsFunc(queue, mayBegin) {
+	if queue := s.queue(); budget.unused() == 0 || len(s.inProgress()) == 0 && len(queue) > 0 && !slices.ContainsFunc(queue, mayBegin) {
 		s.stopForFailures(fmt.Sprintf("no more racks may be closed beside %s, which has failed: %s", failed[0].Name, failed[0].Reason))
 	}
 }
@@ -199,6 +200,7 @@ func (s *State) Steer(action, user string, v *View, now time.Time) {
 	if s.Over() || s.Stage == ferryv1.RolloutCancelling {
 		return
 	}
+	s.PausedByStore = false // the operator's word replaces that pause
 	switch action {
 	case ferryv1.SteerPause:
 		s.pause(user + " has paused it")

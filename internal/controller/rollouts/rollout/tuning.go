@@ -41,8 +41,32 @@ const (
 	worthCopyingAhead = 20 * time.Second
 	aheadSlack        = 10
 
+	// A window's cutoff leaves a rack turnaroundMargin times as long as the slowest has taken for its
+	// command and reboot. leastTurnaround also covers the delay of a drain's order.
+	turnaroundMargin = 1.25
+	leastTurnaround  = 5 * time.Second
+
+	// wholeWindow is the share of the longest window from which a drain cannot hope for more time.
+	wholeWindow = 0.9
+
 	// admissionsAtOnce is how many drains may wait to be accepted. Their VMs are profiled side by side.
 	admissionsAtOnce = 3
+
+	// partsAdmittedAtOnce takes its place in stripes.
+	partsAdmittedAtOnce = 16
+
+	// No part begins while those that are draining could make over mostMovesPerSecond, which is more than
+	// a leader manages. More would only slow each other, and then all reboot while no VM moves.
+	mostMovesPerSecond = 250
+
+	// crowdedFor is how long a part gives way to others, if its drain has been refused beside theirs.
+	crowdedFor = time.Minute
+
+	// mostPartsPreferred is how many parts of other racks a part's drain may prefer.
+	mostPartsPreferred = 16
+
+	// scheduleMargin is what a rack's command may take, for keeping clear of a schedule's window.
+	scheduleMargin = 2 * time.Hour
 
 	// trialsAtOnce is how many racks' VMs a dry run has profiled at one time.
 	trialsAtOnce = 8
@@ -55,6 +79,9 @@ const (
 	maxReasonBytes   = 200
 	maxRestartsNamed = 10
 	maxLeftovers     = 1000
+
+	// MostAddedParts is how many entries the splitting of parts may add.
+	MostAddedParts = 200
 )
 
 // A rack's own subnet is taken to have a prefix of a length between these. Both are guesses.

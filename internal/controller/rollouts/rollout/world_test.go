@@ -19,7 +19,7 @@ const drainTime = 30 * time.Second
 // A world is a half-full fleet that does what a rollout asks, a second at a time.
 type world struct {
 	*State
-	t   *testing.T
+	t   testing.TB
 	v   View
 	now time.Time
 
@@ -29,13 +29,14 @@ type world struct {
 	later      map[time.Time][]func()
 	deaf       map[string]string // by host
 	lagging    bool              // an endpoint keeps every rack unsafe
+	checksWait bool              // for their turn
 	delay      time.Duration     // of each drain
 	orders     []*ferryv1.Order
 	ran        []string
 	mostClosed int
 }
 
-func newWorld(t *testing.T, racks, hostsPerRack int) *world {
+func newWorld(t testing.TB, racks, hostsPerRack int) *world {
 	w := &world{t: t, now: time.Unix(1e9, 0), unsafe: map[string]bool{}, refused: map[string]string{}, later: map[time.Time][]func(){}}
 	w.v = View{Jobs: map[string]*ferryv1.Job{}, Incarnation: "first", Guests: func() []Guest { return nil }}
 	for i := range racks * hostsPerRack {
@@ -50,7 +51,7 @@ func newWorld(t *testing.T, racks, hostsPerRack int) *world {
 
 func (w *world) view() *View {
 	v := w.v
-	v.byPlace = nil
+	v.byPlace, v.byPart = nil, nil
 	return &v
 }
 
@@ -145,7 +146,9 @@ func (w *world) carryOut(a Action) {
 	case Submit:
 		w.NoteAnswer(a, w.submit(a.Order), w.view(), w.now)
 	case Check:
-		w.NoteCheck(a, w.check(a.Rack), w.v.Jobs[a.Job], w.view(), w.now)
+		if !w.checksWait {
+			w.NoteCheck(a, w.check(a.Rack), w.v.Jobs[a.Job], w.view(), w.now)
+		}
 	case TryPaths:
 		w.NotePaths(a, w.deaf)
 	case PauseJob, ResumeJob:

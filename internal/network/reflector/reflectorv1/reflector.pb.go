@@ -156,6 +156,7 @@ func (x *ConfirmRequest) GetRoutes() []*Route {
 type ConfirmResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Endpoints     []uint32               `protobuf:"fixed32,1,rep,packed,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Keyed         *Keyed                 `protobuf:"bytes,2,opt,name=keyed,proto3" json:"keyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +198,58 @@ func (x *ConfirmResponse) GetEndpoints() []uint32 {
 	return nil
 }
 
+func (x *ConfirmResponse) GetKeyed() *Keyed {
+	if x != nil {
+		return x.Keyed
+	}
+	return nil
+}
+
+// Keyed lists the third parties that have a key at a reflector. No other can peer with it.
+type Keyed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addrs         []uint32               `protobuf:"fixed32,1,rep,packed,name=addrs,proto3" json:"addrs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keyed) Reset() {
+	*x = Keyed{}
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keyed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keyed) ProtoMessage() {}
+
+func (x *Keyed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
+func (*Keyed) Descriptor() ([]byte, []int) {
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Keyed) GetAddrs() []uint32 {
+	if x != nil {
+		return x.Addrs
+	}
+	return nil
+}
+
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store's incarnation that has lost nothing.
@@ -208,7 +261,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +273,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +286,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VouchRequest) GetIncarnation() string {
@@ -258,7 +311,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +323,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +336,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{4}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{5}
 }
 
 type PaceRequest struct {
@@ -296,7 +349,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +361,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +374,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{5}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PaceRequest) GetWanted() float64 {
@@ -344,7 +397,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +409,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +422,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{6}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PaceResponse) GetMovesPerSecond() float64 {
@@ -394,7 +447,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +459,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +472,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{7}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{8}
 }
 
 type AuditResponse struct {
@@ -433,7 +486,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[8]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +498,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[8]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +511,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{8}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditResponse) GetEndpoints() []uint32 {
@@ -490,7 +543,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[9]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +555,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[9]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +568,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{9}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Difference) GetVm() string {
@@ -559,9 +612,12 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\rR\bsequence\x12\x10\n" +
 	"\x03ip6\x18\x06 \x01(\fR\x03ip6\"C\n" +
 	"\x0eConfirmRequest\x121\n" +
-	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"/\n" +
+	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"`\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
-	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"c\n" +
+	"\tendpoints\x18\x01 \x03(\aR\tendpoints\x12/\n" +
+	"\x05keyed\x18\x02 \x01(\v2\x19.ferry.reflector.v1.KeyedR\x05keyed\"\x1d\n" +
+	"\x05Keyed\x12\x14\n" +
+	"\x05addrs\x18\x01 \x03(\aR\x05addrs\"c\n" +
 	"\fVouchRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x121\n" +
 	"\x06routes\x18\x02 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"\x0f\n" +
@@ -599,38 +655,40 @@ func file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP() [
 	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescData
 }
 
-var file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_network_reflector_reflectorv1_reflector_proto_goTypes = []any{
 	(*Route)(nil),           // 0: ferry.reflector.v1.Route
 	(*ConfirmRequest)(nil),  // 1: ferry.reflector.v1.ConfirmRequest
 	(*ConfirmResponse)(nil), // 2: ferry.reflector.v1.ConfirmResponse
-	(*VouchRequest)(nil),    // 3: ferry.reflector.v1.VouchRequest
-	(*VouchResponse)(nil),   // 4: ferry.reflector.v1.VouchResponse
-	(*PaceRequest)(nil),     // 5: ferry.reflector.v1.PaceRequest
-	(*PaceResponse)(nil),    // 6: ferry.reflector.v1.PaceResponse
-	(*AuditRequest)(nil),    // 7: ferry.reflector.v1.AuditRequest
-	(*AuditResponse)(nil),   // 8: ferry.reflector.v1.AuditResponse
-	(*Difference)(nil),      // 9: ferry.reflector.v1.Difference
+	(*Keyed)(nil),           // 3: ferry.reflector.v1.Keyed
+	(*VouchRequest)(nil),    // 4: ferry.reflector.v1.VouchRequest
+	(*VouchResponse)(nil),   // 5: ferry.reflector.v1.VouchResponse
+	(*PaceRequest)(nil),     // 6: ferry.reflector.v1.PaceRequest
+	(*PaceResponse)(nil),    // 7: ferry.reflector.v1.PaceResponse
+	(*AuditRequest)(nil),    // 8: ferry.reflector.v1.AuditRequest
+	(*AuditResponse)(nil),   // 9: ferry.reflector.v1.AuditResponse
+	(*Difference)(nil),      // 10: ferry.reflector.v1.Difference
 }
 var file_internal_network_reflector_reflectorv1_reflector_proto_depIdxs = []int32{
-	0, // 0: ferry.reflector.v1.ConfirmRequest.routes:type_name -> ferry.reflector.v1.Route
-	0, // 1: ferry.reflector.v1.VouchRequest.routes:type_name -> ferry.reflector.v1.Route
-	9, // 2: ferry.reflector.v1.AuditResponse.differences:type_name -> ferry.reflector.v1.Difference
-	0, // 3: ferry.reflector.v1.Difference.want:type_name -> ferry.reflector.v1.Route
-	0, // 4: ferry.reflector.v1.Difference.has:type_name -> ferry.reflector.v1.Route
-	1, // 5: ferry.reflector.v1.ReflectorService.Confirm:input_type -> ferry.reflector.v1.ConfirmRequest
-	3, // 6: ferry.reflector.v1.ReflectorService.Vouch:input_type -> ferry.reflector.v1.VouchRequest
-	7, // 7: ferry.reflector.v1.ReflectorService.Audit:input_type -> ferry.reflector.v1.AuditRequest
-	5, // 8: ferry.reflector.v1.ReflectorService.Pace:input_type -> ferry.reflector.v1.PaceRequest
-	2, // 9: ferry.reflector.v1.ReflectorService.Confirm:output_type -> ferry.reflector.v1.ConfirmResponse
-	4, // 10: ferry.reflector.v1.ReflectorService.Vouch:output_type -> ferry.reflector.v1.VouchResponse
-	8, // 11: ferry.reflector.v1.ReflectorService.Audit:output_type -> ferry.reflector.v1.AuditResponse
-	6, // 12: ferry.reflector.v1.ReflectorService.Pace:output_type -> ferry.reflector.v1.PaceResponse
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: ferry.reflector.v1.ConfirmRequest.routes:type_name -> ferry.reflector.v1.Route
+	3,  // 1: ferry.reflector.v1.ConfirmResponse.keyed:type_name -> ferry.reflector.v1.Keyed
+	0,  // 2: ferry.reflector.v1.VouchRequest.routes:type_name -> ferry.reflector.v1.Route
+	10, // 3: ferry.reflector.v1.AuditResponse.differences:type_name -> ferry.reflector.v1.Difference
+	0,  // 4: ferry.reflector.v1.Difference.want:type_name -> ferry.reflector.v1.Route
+	0,  // 5: ferry.reflector.v1.Difference.has:type_name -> ferry.reflector.v1.Route
+	1,  // 6: ferry.reflector.v1.ReflectorService.Confirm:input_type -> ferry.reflector.v1.ConfirmRequest
+	4,  // 7: ferry.reflector.v1.ReflectorService.Vouch:input_type -> ferry.reflector.v1.VouchRequest
+	8,  // 8: ferry.reflector.v1.ReflectorService.Audit:input_type -> ferry.reflector.v1.AuditRequest
+	6,  // 9: ferry.reflector.v1.ReflectorService.Pace:input_type -> ferry.reflector.v1.PaceRequest
+	2,  // 10: ferry.reflector.v1.ReflectorService.Confirm:output_type -> ferry.reflector.v1.ConfirmResponse
+	5,  // 11: ferry.reflector.v1.ReflectorService.Vouch:output_type -> ferry.reflector.v1.VouchResponse
+	9,  // 12: ferry.reflector.v1.ReflectorService.Audit:output_type -> ferry.reflector.v1.AuditResponse
+	7,  // 13: ferry.reflector.v1.ReflectorService.Pace:output_type -> ferry.reflector.v1.PaceResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_network_reflector_reflectorv1_reflector_proto_init() }
@@ -644,7 +702,7 @@ func file_internal_network_reflector_reflectorv1_reflector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc), len(file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

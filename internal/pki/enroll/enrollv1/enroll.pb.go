@@ -304,6 +304,8 @@ type HostSettings struct {
 	Uplink        float64                `protobuf:"fixed64,4,opt,name=uplink,proto3" json:"uplink,omitempty"`
 	Pod           string                 `protobuf:"bytes,5,opt,name=pod,proto3" json:"pod,omitempty"`
 	PodUplink     float64                `protobuf:"fixed64,6,opt,name=pod_uplink,json=podUplink,proto3" json:"pod_uplink,omitempty"`
+	MoveAddr      string                 `protobuf:"bytes,7,opt,name=move_addr,json=moveAddr,proto3" json:"move_addr,omitempty"`
+	MoveLink      float64                `protobuf:"fixed64,8,opt,name=move_link,json=moveLink,proto3" json:"move_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,20 @@ func (x *HostSettings) GetPod() string {
 func (x *HostSettings) GetPodUplink() float64 {
 	if x != nil {
 		return x.PodUplink
+	}
+	return 0
+}
+
+func (x *HostSettings) GetMoveAddr() string {
+	if x != nil {
+		return x.MoveAddr
+	}
+	return ""
+}
+
+func (x *HostSettings) GetMoveLink() float64 {
+	if x != nil {
+		return x.MoveLink
 	}
 	return 0
 }
@@ -791,7 +807,7 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
 	"\x04host\x18\x05 \x01(\v2\x1d.ferry.enroll.v1.HostSettingsR\x04host\x12 \n" +
 	"\vauthorities\x18\x06 \x01(\fR\vauthorities\x12\x18\n" +
-	"\arevoked\x18\a \x01(\fR\arevoked\"\x97\x01\n" +
+	"\arevoked\x18\a \x01(\fR\arevoked\"\xd1\x01\n" +
 	"\fHostSettings\x12\x12\n" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +
@@ -799,7 +815,9 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\x12\x10\n" +
 	"\x03pod\x18\x05 \x01(\tR\x03pod\x12\x1d\n" +
 	"\n" +
-	"pod_uplink\x18\x06 \x01(\x01R\tpodUplink\"V\n" +
+	"pod_uplink\x18\x06 \x01(\x01R\tpodUplink\x12\x1b\n" +
+	"\tmove_addr\x18\a \x01(\tR\bmoveAddr\x12\x1b\n" +
+	"\tmove_link\x18\b \x01(\x01R\bmoveLink\"V\n" +
 	"\fRenewRequest\x12'\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\x12\x1d\n" +

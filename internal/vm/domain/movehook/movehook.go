@@ -8,6 +8,7 @@ package movehook
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -74,7 +75,10 @@ type Move struct {
 }
 
 // Definitions are a domain's XML. Live is empty if it is shut off, and Persistent if it is transient.
-type Definitions struct{ Live, Persistent string }
+type Definitions struct {
+	Live, Persistent string
+	Ports            []libvirt.Port // that a manager has connected on the source; nobody has vetted them
+}
 
 type verb string
 
@@ -90,6 +94,7 @@ const (
 const (
 	liveFile       = "live.xml"
 	persistentFile = "persistent.xml"
+	portsFile      = "ports.json"
 	providesFile   = "provides"
 )
 
@@ -152,6 +157,12 @@ func (d *Definitions) each(do func(file string, text *string) error) (err error)
 }
 
 func (d Definitions) write(dir string, writeFile func(string, []byte) error) error {
+	if len(d.Ports) > 0 {
+		text, _ := json.Marshal(d.Ports) // they have come as JSON, or will go so
+		if err := writeFile(filepath.Join(dir, portsFile), text); err != nil {
+			return err
+		}
+	}
 	return d.each(func(file string, text *string) error { return writeFile(filepath.Join(dir, file), []byte(*text)) })
 }
 

@@ -24,7 +24,7 @@ type site struct {
 var (
 	first   = Move{VM: "db", UUID: "1234", ID: "first", From: "a", To: "b"}
 	second  = Move{VM: "db", UUID: "1234", ID: "second", From: "b", To: "c"}
-	offered = Definitions{"<live/>", "<persistent/>"}
+	offered = Definitions{Live: "<live/>", Persistent: "<persistent/>"}
 )
 
 func newSite(t *testing.T) *site {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/procfs"
@@ -33,6 +34,7 @@ type Process struct {
 	pagemap *os.File // which stays with this process, whereas its number can be used again
 	memory  *os.File // likewise; see merged.go
 	merged  atomic.Pointer[merged]
+	nodes   func() *unix.CPUSet // see nodes.go
 }
 
 // Open returns the process that has this number now.
@@ -46,7 +48,9 @@ func Open(pid int) (*Process, error) {
 		pagemap.Close()
 		return nil, fmt.Errorf("open the memory of the domain's QEMU: %w", err)
 	}
-	return &Process{pid: pid, pagemap: pagemap, memory: memory}, nil
+	p := &Process{pid: pid, pagemap: pagemap, memory: memory}
+	p.nodes = sync.OnceValue(p.findNodes)
+	return p, nil
 }
 
 // Close makes every later access fail.
@@ -111,7 +115,7 @@ func (b Block) ReadAt(into []byte, offset int64) (n int, err error) {
 // WriteAt writes all or fails.
 func (b Block) WriteAt(data []byte, offset int64) (n int, err error) {
 	if err = b.process.checkAlive(); err == nil {
-		n, err = b.access(unix.ProcessVMWritev, data, offset)
+		n, err = b.access(b.process.writeNear, data, offset)
 	}
 	return n, b.explain("write", offset, err)
 }

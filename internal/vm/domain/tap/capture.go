@@ -1,8 +1,6 @@
 package tap
 
 import (
-	"encoding/binary"
-	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -16,20 +14,15 @@ type capture struct {
 
 	mu      sync.Mutex
 	ended   bool
-	history [][]byte // oldest first, and with no gap; each frame is after a header of captureHeader
-	held    int      // bytes in history
-	buffer  []byte
+	history []Frame // oldest first, and with no gap
+	held    int     // bytes in history
+	reader  frameReader
 }
 
-// captureHeader is the size of a virtio_net_hdr. That of a TAP may be longer.
-const captureHeader = 10
+// A socket's filter can load these: SKF_AD_OFF, plus SKF_AD_PKTTYPE or SKF_AD_QUEUE.
+const packetType, queueNumber = 0xfffff004, 0xfffff018
 
 func startCapture(index, queue int) (*capture, error) {
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	const packetType, queueNumber = 0xfffff004, 0xfffff018 // SKF_AD_OFF, plus SKF_AD_PKTTYPE or SKF_AD_QUEUE
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: packetType},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.PACKET_OUTGOING, Jf: 3},
@@ -38,18 +31,11 @@ func startCapture(index, queue int) (*capture, error) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: maxFrame},
 		{Code: unix.BPF_RET | unix.BPF_K},
 	}
-	everyProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
-	err = errors.Join(
-		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
-		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, captureBuffer),
-		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: index}),
-	)
+	fd, err := openListener(index, filter)
 	if err != nil {
-		unix.Close(fd)
 		return nil, err
 	}
-	c := &capture{socket: os.NewFile(uintptr(fd), "capture"), buffer: make([]byte, maxFrame)}
+	c := &capture{socket: os.NewFile(uintptr(fd), "capture")}
 	go c.keepRecording()
 	return c, nil
 }
@@ -69,8 +55,8 @@ func (c *capture) keepRecording() {
 
 // recordOne reports whether there was a frame. The caller holds the lock.
 func (c *capture) recordOne(socket int) bool {
-	n, err := unix.Read(socket, c.buffer)
-	if err != nil || n < captureHeader {
+	frame := c.reader.read(socket)
+	if frame == nil {
 		// With a gap in the history, a frame that the guest has had could pass for the swallowed one.
 		if counts, err := unix.GetsockoptTpacketStats(socket, unix.SOL_PACKET, unix.PACKET_STATISTICS); err != nil || counts.Drops > 0 {
 			c.history = nil
@@ -78,8 +64,8 @@ func (c *capture) recordOne(socket int) bool {
 		}
 		return false
 	}
-	c.history = append(c.history, slices.Clone(c.buffer[:n]))
-	c.held += n
+	c.history = append(c.history, slices.Clone(frame))
+	c.held += len(frame)
 	for len(c.history) > 2*queueFrames || c.held > maxHistory {
 		c.held -= len(c.history[0])
 		c.history[0] = nil
@@ -88,25 +74,61 @@ func (c *capture) recordOne(socket int) bool {
 	return true
 }
 
-// takeHistory returns the history and begins another. It returns nothing if frames come faster than they can be noted.
-func (c *capture) takeHistory() (history [][]byte) {
+// sinceDecoy counts the frames that have followed the last decoy. It is zero if there is none.
+func (c *capture) sinceDecoy() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if last := lastDecoyIn(c.history); last >= 0 {
+		return len(c.history) - 1 - last
+	}
+	return 0
+}
+
+// forget removes frames that have been taken out of the queue again, from so many of the latest. They
+// could otherwise pass for frames that QEMU has swallowed.
+func (c *capture) forget(frames []Frame, latest int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.catchUp()
+	taken := map[string]int{}
+	for _, frame := range frames {
+		taken[string(frame.contents())]++
+	}
+	from := max(len(c.history)-latest, 0)
+	for i, frame := range slices.Backward(c.history[from:]) {
+		if taken[string(frame.contents())] > 0 {
+			taken[string(frame.contents())]--
+			c.held -= len(frame)
+			c.history[from+i] = nil
+		}
+	}
+	c.history = slices.DeleteFunc(c.history, func(frame Frame) bool { return frame == nil })
+}
+
+// catchUp reports whether it has noted every frame so far. The caller holds the lock.
+func (c *capture) catchUp() (hasAll bool) {
 	raw, _ := c.socket.SyscallConn() // it is not nil
 	_ = raw.Control(func(fd uintptr) {
-		for range queueFrames {
-			if !c.recordOne(int(fd)) {
-				history = c.history
-				return
-			}
+		for n := 0; n < queueFrames && !hasAll; n++ {
+			hasAll = !c.recordOne(int(fd))
 		}
 	})
+	return hasAll
+}
+
+// takeHistory returns the history and begins another. It returns nothing if frames come faster than they can be noted.
+func (c *capture) takeHistory() (history []Frame) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.catchUp() {
+		history = c.history
+	}
 	c.history, c.held = nil, 0
 	return history
 }
 
 // end is takeHistory for the last time.
-func (c *capture) end() [][]byte {
+func (c *capture) end() []Frame {
 	history := c.takeHistory()
 	c.mu.Lock()
 	defer c.mu.Unlock()

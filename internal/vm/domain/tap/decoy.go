@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-
-	"golang.org/x/sys/unix"
+	"slices"
 )
 
 // nobody is a local MAC that Ferry never assigns, so no guest takes a frame for it.
@@ -20,22 +19,37 @@ func decoy(n int) []byte {
 	return frame
 }
 
-func isDecoy(frame []byte) bool { return bytes.HasPrefix(frame, nobody) }
+func (f Frame) isDecoy() bool { return bytes.HasPrefix(f.contents(), nobody) }
+
+func withoutDecoys(frames []Frame) []Frame { return slices.DeleteFunc(frames, Frame.isDecoy) }
+
+// lastDecoyIn returns an index, or -1.
+func lastDecoyIn(frames []Frame) int {
+	last := len(frames) - 1
+	for last >= 0 && !frames[last].isDecoy() {
+		last--
+	}
+	return last
+}
 
 // FeedDecoys gives a QEMU whose guest is stopped the one frame that it will read from each queue. Later
 // frames wait in the TAP. QEMU would drop that one frame as it starts vhost-net.
 func (t TAP) FeedDecoys() error {
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	socket, err := openSender(t.Index)
 	if err != nil {
 		return err
 	}
-	defer func() { go unix.Close(fd) }() // which takes milliseconds
+	defer socket.close()
+	return t.sendDecoys(socket)
+}
+
+func (t TAP) sendDecoys(socket sender) error {
 	count := 1
 	if t.Queues > 1 {
 		count = decoysPerQueue * t.Queues
 	}
 	for n := range count {
-		if err := unix.Sendto(fd, decoy(n), unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Ifindex: t.Index}); err != nil {
+		if err := socket.send(newFrame(nil, decoy(n))); err != nil {
 			return fmt.Errorf("send a frame to %s: %w", t.Name, err)
 		}
 	}

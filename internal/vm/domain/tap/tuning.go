@@ -29,4 +29,26 @@ const (
 	// A guest is behind with its frames if a queue is not seen empty within catchUpTime. Both are guesses.
 	catchUpTime      = 50 * time.Millisecond
 	catchUpLookEvery = 500 * time.Microsecond
+
+	// spillLookEvery lets a spillway save a queue of 1,000 from up to 50,000 frames a second.
+	spillLookEvery = 10 * time.Millisecond
+
+	// fillTime is how long a spillway waits for a queue that is neither empty nor half full. The guest may never read it. It is a guess.
+	fillTime = 2 * time.Second
+
+	// A spillway outlasts an abort for as long as a redirect outlasts a move.
+	shortestRelief, longestRelief = 500 * time.Millisecond, 30 * time.Second
+
+	// feedTimeout is how long a guest that runs on has to take the frames of its pause. It is a guess.
+	feedTimeout = 10 * time.Second
+
+	// enqueueTime is how long a frame may take from a packet socket to the TAP's queue. It usually takes microseconds.
+	enqueueTime = time.Millisecond
+
+	// twinWait is how much later than its redirected twin a flooded frame may reach the new port. The redirect is the
+	// longer way, so this only allows for a switch that stalls. A frame that has no twin is delayed by as much. It is a guess.
+	twinWait = 200 * time.Millisecond
+
+	// tallied is how many of a port's latest frames are known by their digests, at least. It is as many as a history has.
+	tallied = 2 * queueFrames
 )

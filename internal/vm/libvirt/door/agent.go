@@ -26,8 +26,8 @@ type Agent interface {
 	// AwaitOwner waits for a domain's move to end. It returns the domain's host, unless that is this one.
 	AwaitOwner(ctx context.Context, domain libvirt.Marker) (other string, err error)
 
-	// FindRunner returns the other host that runs a domain, if the ledger still says so when ctx ends.
-	FindRunner(ctx context.Context, domain libvirt.Marker) (other string, err error)
+	// FindOwner returns the host to which the ledger gives a domain, if that is another.
+	FindOwner(ctx context.Context, domain libvirt.Marker) (other string, err error)
 }
 
 type verb string
@@ -36,7 +36,7 @@ const (
 	intend     verb = "intend"
 	settle     verb = "settle"
 	awaitOwner verb = "await-owner"
-	findRunner verb = "find-runner"
+	findOwner  verb = "find-owner"
 )
 
 // A door outlives its agent, so these only ever gain fields.
@@ -110,8 +110,8 @@ func answer(ctx context.Context, conn net.Conn, agent Agent) {
 		err = agent.Settle(ctx, q.Domain)
 	case awaitOwner:
 		r.Host, err = agent.AwaitOwner(ctx, q.Domain)
-	case findRunner:
-		r.Host, err = agent.FindRunner(ctx, q.Domain)
+	case findOwner:
+		r.Host, err = agent.FindOwner(ctx, q.Domain)
 	default:
 		err = fmt.Errorf("its agent does not know the request %q", q.Verb)
 	}

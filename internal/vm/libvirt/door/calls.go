@@ -1,6 +1,7 @@
 package door
 
 import (
+	"bytes"
 	"encoding/xml"
 	"io"
 	"regexp"
@@ -15,7 +16,7 @@ import (
 
 const remoteProgram, qemuProgram = 0x20008086, 0x20008087
 
-const connectOpen, authList, authPolkit = 1, 66, 70
+const connectOpen, authList, authPolkit, revertToSnapshot, restoreWithParameters = 1, 66, 70, 192, 441
 
 // An effect is the most that a call may do to a domain.
 type effect int
@@ -24,10 +25,13 @@ const (
 	switchesImages effect = iota // so does any call that the door does not know
 	edits                        // changes what the next boot will use, but gives the running guest no other image
 	savesMemory                  // which the next boot will use
+	freezes                      // the guest's file systems
+	readsRecords                 // of snapshots and checkpoints
 	suspends
 	shutsDown
 	destroys
 	starts
+	restores // starts the domain whose memory is in a file
 	harmless // leaves the next boot as it is
 )
 
@@ -42,20 +46,22 @@ var effects = byProcedure(map[effect][]uint32{
 		411, 417, 421, // checkpoints and backups
 		62, 213, 216, 218, 302, 305, 307, // a migration, which may undefine the domain
 	},
-	savesMemory: {182},
-	suspends:    {34},
-	shutsDown:   {33, 258},
-	destroys:    {12, 234},
-	starts:      {9, 196, 310, 10, 309},
+	savesMemory:  {182},
+	freezes:      {335},
+	suspends:     {34},
+	shutsDown:    {33, 258},
+	destroys:     {12, 234},
+	starts:       {9, 196, 310, 10, 309},
+	restores:     {54, 233, restoreWithParameters},
+	readsRecords: {186, 187, 188, 189, 190, 191, 244, 246, 247, 271, 272, 274, 275, 412, 413, 414, 415, 416},
 	harmless: {
 		27, 28, 245, 261, 267, 55, 232, 440, 184, // reboot, resume, reset, sleep, wake, save
 		53, 334, 103, 104, 211, 201, 296, 249, 343, 448, // dumps, peeks, consoles and screens
-		210, 226, 295, 294, 335, 336, 338, 357, 372, 420, 425, // orders to the guest
+		210, 226, 295, 294, 336, 338, 357, 372, 420, 425, // orders to the guest
 		164, 442, 166, 207, 300, 364, 239, 251, 386, 427, 439, 443, // jobs, their speeds, and a disk's size
 		14, 15, 16, 17, 18, 19, 20, 56, 57, 64, 65, 121, 150, 151, 159, 163, 183, 194, 198, 200, 202, 206, // reads
 		212, 223, 229, 230, 238, 242, 243, 253, 255, 257, 262, 263, 265, 277, 278, 280, 298, 299, 337, 349,
 		351, 353, 365, 371, 387, 388, 396, 418, 422, 424, 426, 449,
-		186, 187, 188, 189, 190, 191, 244, 246, 247, 271, 272, 274, 275, 412, 413, 414, 415, 416, // of snapshots and checkpoints
 		316, 344, // events and statistics
 	},
 })
@@ -78,12 +84,15 @@ func effectOf(call *frame) effect {
 	switch {
 	case call.Program == remoteProgram:
 		return effects[call.Procedure]
-	case call.Program != qemuProgram, call.Procedure == agentCommand, call.Procedure == monitorEvents:
+	case call.Program != qemuProgram, call.Procedure == monitorEvents:
 		return harmless
 	}
 	c := call.arguments()
 	c.domain()
-	if call.Procedure == monitorCommand && harmlessToQEMU.Match(c.text()) {
+	switch command := c.text(); {
+	case call.Procedure == agentCommand && bytes.Contains(command, []byte("guest-fsfreeze-freeze")):
+		return freezes
+	case call.Procedure == agentCommand, call.Procedure == monitorCommand && harmlessToQEMU.Match(command):
 		return harmless
 	}
 	return switchesImages
@@ -105,19 +114,46 @@ func takesXML(call *frame) bool { return call.is(10) || call.is(11) || call.is(3
 func subjectsOf(call *frame) []virt.Domain {
 	first, second := call.arguments(), call.arguments()
 	if takesXML(call) {
-		var named struct {
-			Name string `xml:"name"`
-			UUID string `xml:"uuid"`
-		}
-		decoder := xml.NewDecoder(strings.NewReader(string(first.text())))
-		decoder.CharsetReader = asItIs
-		_ = decoder.Decode(&named) // what precedes an error still counts
-		// libvirt takes hyphens and spaces anywhere. It makes a UUID up if there is none.
-		id, _ := uuid.Parse(notHex.ReplaceAllString(named.UUID, ""))
-		return []virt.Domain{{Name: named.Name, UUID: virt.UUID(id)}}
+		return []virt.Domain{domainIn(string(first.text()))}
 	}
 	second.text()
 	return []virt.Domain{first.domain(), second.domain()}
+}
+
+func domainIn(definition string) virt.Domain {
+	var named struct {
+		Name string `xml:"name"`
+		UUID string `xml:"uuid"`
+	}
+	decoder := xml.NewDecoder(strings.NewReader(definition))
+	decoder.CharsetReader = asItIs
+	_ = decoder.Decode(&named) // what precedes an error still counts
+	// libvirt takes hyphens and spaces anywhere. It makes a UUID up if there is none.
+	id, _ := uuid.Parse(notHex.ReplaceAllString(named.UUID, ""))
+	return virt.Domain{Name: named.Name, UUID: virt.UUID(id)}
+}
+
+// argumentsOfRestore returns the path that a call of restores names, and any definition that is to replace the file's.
+func argumentsOfRestore(call *frame) (path, definition string) {
+	const typeString = 7
+	c := call.arguments()
+	if !call.is(restoreWithParameters) {
+		path = string(c.text())
+		if hasDefinition := c.number() != 0; hasDefinition {
+			definition = string(c.text())
+		}
+		return path, definition
+	}
+	for left := c.number(); left > 0 && len(c) > 0; left-- {
+		if name := string(c.text()); c.number() != typeString {
+			c.number() // the only other type that the call takes is an int
+		} else if value := string(c.text()); name == "file" {
+			path = value
+		} else if name == "dxml" {
+			definition = value
+		}
+	}
+	return path, definition
 }
 
 var notHex = regexp.MustCompile(`[^0-9a-fA-F]`)
@@ -127,10 +163,15 @@ func asItIs(_ string, text io.Reader) (io.Reader, error) { return text, nil }
 
 // tiesDomainToClient reports whether a call starts a domain that libvirt destroys when the connection closes.
 func tiesDomainToClient(call *frame) bool {
+	return flagsOfStart(call)&virt.DomainStartAutodestroy != 0
+}
+
+// flagsOfStart is zero for any other call.
+func flagsOfStart(call *frame) virt.DomainCreateFlags {
 	const create = 9 // which has no flags
 	if effectOf(call) != starts || call.is(create) || len(call.body) < 4 {
-		return false
+		return 0
 	}
 	flags := cursor(call.body[len(call.body)-4:])
-	return flags.number()&uint32(virt.DomainStartAutodestroy) != 0
+	return virt.DomainCreateFlags(flags.number())
 }

@@ -34,9 +34,10 @@ func (d *door) guardFor(call *frame) guard {
 	case harmless:
 		return nil
 	case starts:
-		subject := subjectsOf(call)[0]
-		g.domain = libvirt.Marker{Name: subject.Name, UUID: uuid.UUID(subject.UUID).String()}
+		g.domain = markerOf(subjectsOf(call)[0])
 		return g.start
+	case restores:
+		return g.restore
 	}
 	for _, subject := range subjectsOf(call) {
 		var isAdopted bool
@@ -44,6 +45,10 @@ func (d *door) guardFor(call *frame) guard {
 			continue
 		}
 		switch g.effect {
+		case freezes:
+			return g.freeze
+		case readsRecords:
+			return g.readRecords
 		case suspends:
 			return g.suspend
 		case shutsDown:
@@ -52,6 +57,10 @@ func (d *door) guardFor(call *frame) guard {
 			return g.destroy
 		}
 		return g.change
+	}
+	if call.is(revertToSnapshot) { // which starts a domain that is shut off
+		g.domain = markerOf(subjectsOf(call)[1])
+		return g.start
 	}
 	return nil
 }
@@ -64,58 +73,84 @@ func (g guardedCall) refuseInHandover() *frame {
 	return g.refuse("Ferry is handing %s over to another host; see `ferry vm list %[1]s`, and repeat the command where it is then", g.domain.Name)
 }
 
+// beginChange waits while Ferry bars the domain's changes, and fails with EWOULDBLOCK if that lasts.
+func (g guardedCall) beginChange() (changing *os.File, err error) {
+	awaitWhile(handoverTimeout, func() bool {
+		if changing, err = g.files.BeginChange(g.domain.UUID); g.isOwedRecords() && !takesXML(g.call) { // a definition changes no record
+			changing.Close()
+			err = unix.EWOULDBLOCK
+		}
+		return errors.Is(err, unix.EWOULDBLOCK)
+	})
+	return changing, err
+}
+
 // change forwards a call only once the domain's saved definition has stopped counting as its latest.
 func (g guardedCall) change(forward func() *frame) *frame {
-	var changing *os.File
-	var err error
-	if !awaitWhile(handoverTimeout, func() bool {
-		changing, err = g.files.BeginChange(g.domain.UUID)
-		return errors.Is(err, unix.EWOULDBLOCK)
-	}) {
+	if !g.awaitHandover() {
+		return g.refuseInHandover()
+	}
+	changing, err := g.beginChange()
+	if errors.Is(err, unix.EWOULDBLOCK) {
 		return g.refuseInHandover()
 	}
 	if err != nil {
 		return g.refuse("Ferry cannot note a change to %s: %v", g.domain.Name, err)
 	}
 	defer changing.Close()
+	if g.hasLeft() {
+		return g.refuseInHandover()
+	}
 	switches := g.effect == switchesImages
-	_, errIntent := g.askAgent(request{Verb: intend, Domain: g.domain, SwitchesImages: switches}, intentTimeout)
-	if errIntent != nil && !g.files.Stays(g.domain.UUID) {
-		if err := g.adoptions.VoidLog(g.domain.UUID, switches, time.After(storageTimeout)); err != nil && g.effect != savesMemory {
-			// A save goes on, since a host that is shutting down would otherwise end the guest.
+	errIntent := g.intend()
+	if errIntent != nil && !g.adoptions.Stays(g.domain.UUID) {
+		// A save goes on, since a host that is shutting down would otherwise end the guest.
+		err := g.adoptions.VoidLog(g.domain.UUID, switches, time.After(storageTimeout))
+		if err != nil && g.effect != savesMemory && !awaitWhile(agentRestartTimeout, func() bool { errIntent = g.intend(); return errIntent != nil }) {
 			return g.refuse("Ferry cannot record a change to %s, so another host could boot it without the change: %v, and %v. "+
 				"Repeat the command once this host's agent reaches the store", g.domain.Name, errIntent, err)
 		}
 	}
-	answer := forward()
-	g.noteImages()
+	answer := g.noteImagesAround(func() *frame {
+		answer := forward()
+		if answer != nil && answer.Status == statusOK && g.mayBeDropped() {
+			answer = g.refuse("Ferry is moving %s, so this change may not last; see `ferry vm list %[1]s`, and repeat the command where it is once it has moved", g.domain.Name)
+		}
+		return answer
+	})
 	if changing.Close(); answer != nil && errIntent == nil {
 		_, _ = g.askAgent(request{Verb: settle, Domain: g.domain}, intentTimeout) // or else the next saved definition covers the intent
 	}
 	return answer
 }
 
-// noteImages brings the host's record of the domain's images up to date before the client hears of
-// a change, unless storage has stalled.
-func (g guardedCall) noteImages() {
-	noted := make(chan struct{})
-	go func() {
-		defer close(noted)
-		_ = g.images.Note(g.domain) // the agent and the keeper try again
-	}()
-	select {
-	case <-noted:
-	case <-time.After(storageTimeout):
-	}
+func (g guardedCall) intend() error {
+	_, err := g.askAgent(request{Verb: intend, Domain: g.domain, SwitchesImages: g.effect == switchesImages}, intentTimeout)
+	return err
 }
 
-// start refuses a domain that Ferry runs on another host. While the agent or the store is down, every start goes on.
-func (g guardedCall) start(forward func() *frame) *frame {
-	if host, _ := g.askAgent(request{Verb: findRunner, Domain: g.domain}, stopNewsTimeout); host != "" {
-		return g.refuse("Ferry has %s running on %s, so this would be a second copy; see `ferry vm list %[1]s`. Move it with `ferry move`, or first stop or release it",
-			g.domain.Name, host)
+// noteImagesAround brings the host's record of the domain's images up to date before libvirt hears of a
+// change, and again before the client does, unless storage has stalled.
+func (g guardedCall) noteImagesAround(forward func() *frame) *frame {
+	begun, answered, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(ended)
+		end := g.images.NoteCall(g.domain, g.effect == switchesImages)
+		close(begun)
+		<-answered
+		_ = end() // the agent and the keeper note the images too
+	}()
+	await := func(note <-chan struct{}) {
+		select {
+		case <-note:
+		case <-time.After(storageTimeout):
+		}
 	}
-	return forward()
+	await(begun)
+	answer := forward()
+	close(answered)
+	await(ended)
+	return answer
 }
 
 func (g guardedCall) isSent() bool { return g.daemon.Phase(g.domain.Name) == libvirt.Performed }
@@ -133,6 +168,37 @@ func (g guardedCall) suspend(forward func() *frame) *frame {
 		return g.refuseInHandover()
 	}
 	return forward()
+}
+
+// freeze notes a freeze that has succeeded, so that the agent does not take it for one that has come with the guest.
+func (g guardedCall) freeze(forward func() *frame) *frame {
+	changing, err := g.beginChange()
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return g.refuseInHandover()
+	}
+	defer changing.Close()
+	answer := forward()
+	if answer != nil && answer.Status == statusOK {
+		_ = g.daemon.NoteFreeze(g.domain) // a full /run must not stop a backup
+	}
+	return answer
+}
+
+func (g guardedCall) isOwedRecords() bool { return g.daemon.IsOwedRecords(g.domain.Domain()) }
+
+// readRecords gives no answer from a time in which the daemon lacked some of them.
+func (g guardedCall) readRecords(forward func() *frame) (answer *frame) {
+	if !awaitWhile(handoverTimeout, func() bool {
+		hidings := g.files.Counted(g.domain.UUID, libvirt.HidingOrder)
+		if g.isOwedRecords() {
+			return true
+		}
+		answer = forward()
+		return g.files.Counted(g.domain.UUID, libvirt.HidingOrder) != hidings
+	}) {
+		return g.refuseInHandover()
+	}
+	return answer
 }
 
 // shutDown counts the order for a keeper that is to finish a reboot.

@@ -25,8 +25,11 @@ const (
 	// A change waits intentTimeout for the ledger, which leaves time for an election, and then storageTimeout for shared storage.
 	intentTimeout, storageTimeout = 3 * time.Second, 3 * time.Second
 
-	// stopNewsTimeout is how long a start waits for the ledger to say that the domain has stopped on another host.
-	stopNewsTimeout = 10 * time.Second
+	// A start waits ownerTimeout for a store that is down. That of another host's domain then waits leaveTimeout for the leader.
+	ownerTimeout, leaveTimeout = time.Second, 15 * time.Second
+
+	// agentRestartTimeout is how long a change that nothing else can record waits for an agent to come back.
+	agentRestartTimeout = 5 * time.Second
 
 	// answerMargin is for an agent that has given up on the ledger to say so.
 	answerMargin = 500 * time.Millisecond

@@ -84,7 +84,7 @@ func failSentMove(s status) error {
 	sent := regexp.MustCompile(`(?m)^(  <job .*async='migration out'.* phase=')` + string(libvirt.Performed))
 	text := sent.ReplaceAll(s.text, []byte("${1}confirm3_cancelled"))
 	if libvirt.IsUnsent(s.Name) {
-		text = bytes.Replace(text, []byte("<domstatus state='paused' reason='migration'"), []byte("<domstatus state='paused' reason='user'"), 1)
+		text = regexp.MustCompile(`<domstatus state='paused' reason='(migration|unknown)'`).ReplaceAll(text, []byte("<domstatus state='paused' reason='user'"))
 	}
 	if bytes.Equal(text, s.text) {
 		return nil

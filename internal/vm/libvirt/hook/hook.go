@@ -43,14 +43,14 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 	case "start":
 		return d.leaveBridges()
 	case "started":
-		return d.recorder().Note(d.marker())
+		return d.recorder().NoteStart(d.marker())
 	case "stopped":
 		return d.recorder().NoteEnd(d.marker(), string(d.Definition))
 	case "migrate": // the guest brings its own images
 		if d.Markers.IsAdmitting(d.UUID) {
 			return nil // its keeper has emptied the record
 		}
-		_, err := d.recorder().Forget(d.UUID)
+		_, err := d.recorder().Forget(d.UUID, libvirt.History{})
 		return err
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)

@@ -33,6 +33,10 @@ type Interface struct {
 
 	// Labelled means that a manager has noted on it which guest or container it serves.
 	Labelled bool
+	Labels   map[string]string // the interface's, each up to its first space
+
+	// Steered means that a controller gives the bridge its flows.
+	Steered bool
 
 	// Plain means that the bridge's name says all about it: it has no label, VLAN or limit, and
 	// no controller steers the bridge.
@@ -93,17 +97,23 @@ func list(table string, columns ...string) (map[string]row, error) {
 
 func describe(bridge, port, device row) Interface {
 	i := Interface{Name: device["name"], Bridge: bridge["name"], Type: device["type"], Up: device["link_state"] == "up"}
-	for option := range strings.FieldsSeq(device["options"]) {
-		if peer, is := strings.CutPrefix(option, "peer="); is {
-			i.Peer = peer
-		}
-	}
+	i.Peer, i.Labels = pairsIn(device["options"])["peer"], pairsIn(device["external_ids"])
 	i.Labelled = device["external_ids"] != "" || port["external_ids"] != ""
-	steered := bridge["controller"] != "" || bridge["fail_mode"] == "secure"
+	i.Steered = bridge["controller"] != "" || bridge["fail_mode"] == "secure"
 	inVLAN := port["tag"] != "" || port["trunks"] != "" || port["vlan_mode"] != ""
 	limited := port["qos"] != "" || port["protected"] == "true" || device["ingress_policing_rate"] != "0"
-	i.Plain = !i.Labelled && !steered && !inVLAN && !limited
+	i.Plain = !i.Labelled && !i.Steered && !inVLAN && !limited
 	return i
+}
+
+func pairsIn(cell string) map[string]string {
+	pairs := map[string]string{}
+	for pair := range strings.FieldsSeq(cell) {
+		if key, value, is := strings.Cut(pair, "="); is {
+			pairs[key] = value
+		}
+	}
+	return pairs
 }
 
 // Find returns the interface of that name. Its device need not exist yet.
@@ -114,29 +124,38 @@ func (all Interfaces) Find(name string) (_ Interface, found bool) {
 	return Interface{}, false
 }
 
-// HasUplink reports whether a bridge, or one that is patched to it, has a working interface that
-// leads off the host. leadsOff answers that for a device of the kernel's.
-func (all Interfaces) HasUplink(bridge string, leadsOff func(Interface) bool) bool {
+// Uplinks says how a bridge, and those that are patched to it, lead off the host.
+type Uplinks struct {
+	Device, Tunnel bool // one of that kind works
+
+	// Steered means that a controller may make a tunnel once a guest needs it.
+	Steered bool
+}
+
+// UplinksOf asks leadsOff about each device of the kernel's.
+func (all Interfaces) UplinksOf(bridge string, leadsOff func(Interface) bool) (u Uplinks) {
 	reached := []string{bridge}
 	for next := 0; next < len(reached); next++ {
 		for _, i := range all {
-			switch {
-			case i.Bridge != reached[next]:
+			if i.Bridge != reached[next] {
+				continue
+			}
+			switch u.Steered = u.Steered || i.Steered; {
 			case i.Type == "patch":
 				if peer, found := all.Find(i.Peer); found && !slices.Contains(reached, peer.Bridge) {
 					reached = append(reached, peer.Bridge)
 				}
 			case !i.Up, i.Type == "internal", i.Type == "tap", strings.HasPrefix(i.Type, "dpdkvhost"):
 			case i.Type == "" || i.Type == "system":
-				if leadsOff(i) {
-					return true
-				}
-			default: // a tunnel, or a card that is driven from user space
-				return true
+				u.Device = u.Device || leadsOff(i)
+			case i.Type == "dpdk" || strings.HasPrefix(i.Type, "afxdp"): // a card that is driven from user space
+				u.Device = true
+			default:
+				u.Tunnel = true
 			}
 		}
 	}
-	return false
+	return u
 }
 
 // Plug adds a device to a bridge as a plain port, which lasts until the host reboots. It leaves a

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/mayuse"
 )
 
 // MaxLayers is the longest chain of backing files that libvirt takes.
@@ -62,11 +64,11 @@ func (c *checker) diskSource(source *element, readOnly bool) (path string, err e
 	if source.get("pool") != "" {
 		volume, err := c.host.VolumePath(source.get("pool"), source.get("volume"))
 		if err != nil {
-			return "", fmt.Errorf("is not here: %w", err)
+			return "", hostError{fmt.Errorf("is not here: %w", err)}
 		}
 		if strings.HasPrefix(volume, "/") {
 			paths = append(paths, volume)
-		} else if err := c.need("pool:"+source.get("pool"), "is in one of this host's pools on the network"); err != nil {
+		} else if err := c.need(mayuse.Pool+source.get("pool"), "is in one of this host's pools on the network"); err != nil {
 			return "", err
 		}
 	}
@@ -92,7 +94,7 @@ func (c *checker) nameBacking(layer *element, path, format string) error {
 	}
 	backing, err := c.host.BackingFile(path)
 	if err != nil {
-		return fmt.Errorf("cannot be checked: %w", err)
+		return cannotCheck(err)
 	}
 	under := &element{name: "backingStore"} // which ends the chain, if it stays empty
 	if backing.Path != "" {

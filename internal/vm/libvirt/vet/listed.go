@@ -84,8 +84,8 @@ var valueRules = map[string]func(*checker, string) error{
 	"devices/interface/rom@file": (*checker).firmware,
 	"os/nvram":                   (*checker).nvram,
 	"os/nvram/source@file":       (*checker).nvram,
-	"os/kernel":                  (*checker).guestFile,
-	"os/initrd":                  (*checker).guestFile,
+	"os/kernel":                  (*checker).readOnlyFile,
+	"os/initrd":                  (*checker).readOnlyFile,
 	"sysinfo/entry@file":         (*checker).firmwareData,
 	"devices/serial/log@file":    (*checker).log,
 

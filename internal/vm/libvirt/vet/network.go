@@ -1,28 +1,23 @@
 package vet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/mayuse"
 )
 
 // This file is what a definition can name that is no file: servers, which QEMU reaches from this host's own
 // address and with its keys, and libvirt's secrets. None passes unless the operator has listed it.
 
-// unreadHeaders is the entry that allows images whose headers this package cannot read. A header can name further disks.
-const unreadHeaders = "unread-headers"
-
-// An unlistedError is cured by one more entry in Rules.Allowed.
-type unlistedError struct{ entry, what string }
-
-func (e unlistedError) Error() string { return e.what }
-
 func (c *checker) need(entry, what string) error {
 	if slices.Contains(c.Allowed, entry) {
 		return nil
 	}
-	return unlistedError{entry, what}
+	return curableError{errors.New(what), []string{entry}}
 }
 
 // networkDisk wants every server's URL for the disk to be an entry, or to lie under one.
@@ -45,6 +40,7 @@ func (c *checker) networkDisk(source *element) error {
 	if len(servers) == 0 {
 		servers = []string{""} // those of this host's own configuration
 	}
+	var unlisted curableError
 	for _, server := range servers {
 		url := fmt.Sprintf("%s://%s/%s", source.get("protocol"), server, name)
 		covers := func(entry string) bool {
@@ -53,22 +49,42 @@ func (c *checker) networkDisk(source *element) error {
 		}
 		if !slices.ContainsFunc(c.Allowed, covers) {
 			pool, _, _ := strings.Cut(name, "/")
-			return unlistedError{strings.TrimSuffix(url, name) + pool, fmt.Sprintf("is %.200q, on storage that the operator has not listed", url)}
+			unlisted.error = cmp.Or(unlisted.error, fmt.Errorf("is %.200q, on storage that the operator has not listed", url))
+			unlisted.entries = append(unlisted.entries, strings.TrimSuffix(url, name)+pool)
 		}
+	}
+	if unlisted.error != nil {
+		return unlisted
 	}
 	return nil
 }
 
 // secrets checks those that any element names, by UUID or by use.
-func (c *checker) secrets(e *element) error {
+func (c *checker) secrets(e *element, kind string) error {
 	for _, a := range e.attributes {
 		if a.name == "secret" || e.name == "secret" && a.name != "type" {
-			if err := c.need("secret:"+a.value, "uses one of this host's secrets"); err != nil {
+			if err := c.secret(a.value, kind == "devices/disk/encryption/secret" || kind == "devices/disk/source/encryption/secret"); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// secret lets one entry stand for the keys of all volumes. It leaves out those of this host's other
+// domains, which the source may not know, and would otherwise get their disks decrypted with.
+func (c *checker) secret(name string, decrypts bool) error {
+	unlisted := c.need(mayuse.Secret+name, "uses one of this host's secrets")
+	if unlisted == nil || !decrypts {
+		return unlisted
+	}
+	switch spare, err := c.host.IsSpareVolumeKey(name, c.domain.child("uuid").text); {
+	case err != nil:
+		return cannotCheck(err)
+	case !spare:
+		return c.need(mayuse.Secret+name, "uses a secret of this host's that another domain has, or that is no volume's key")
+	}
+	return c.need(mayuse.VolumeSecrets, "uses the key of an encrypted volume")
 }
 
 // header keeps an image from naming a server, which the check of QEMU's open files would not see.
@@ -77,16 +93,16 @@ func (c *checker) header(layer *element, path, format string) error {
 	case format == "" || format == "raw" || isEmptyDrive(layer.child("source")):
 		return nil
 	case path == "" || format != "qcow2":
-		return c.need(unreadHeaders, "does not say which backing file or other parts its image has, and Ferry cannot read that")
+		return c.need(mayuse.UnreadHeaders, "does not say which backing file or other parts its image has, and Ferry cannot read that")
 	case !c.running:
 		return nil
 	}
 	name, err := c.host.DataFile(path)
 	if err != nil {
-		return fmt.Errorf("cannot be checked: %w", err)
+		return cannotCheck(err)
 	}
 	if first, _, _ := strings.Cut(name, "/"); strings.Contains(first, ":") {
-		return c.need(unreadHeaders, fmt.Sprintf("keeps its data at %.200q, which is no file", name))
+		return c.need(mayuse.UnreadHeaders, fmt.Sprintf("keeps its data at %.200q, which is no file", name))
 	}
 	return nil
 }

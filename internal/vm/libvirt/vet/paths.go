@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/mayuse"
 )
 
 // This file says where each kind of file may be. What libvirt writes as root, such as a log, is
@@ -28,27 +30,25 @@ const (
 	logDir   = "/var/log/libvirt"
 )
 
-// An outsideError is about a file that is not where such a file may be.
-type outsideError struct {
-	path string // without symbolic links
-	dirs []string
-}
-
-func (e outsideError) Error() string {
-	return fmt.Sprintf("leads to %.200q, which is outside %s", e.path, strings.Join(e.dirs, ", "))
+func outside(path, entry string, dirs ...string) error {
+	return curableError{fmt.Errorf("leads to %.200q, which is outside %s", path, strings.Join(dirs, ", ")), []string{entry}}
 }
 
 // Disk fails unless a domain may have the image or the block device at a path.
 func (r Rules) Disk(host Host, path string, readOnly bool) error {
 	if err := (&checker{Rules: r, host: host}).image(path, readOnly); err != nil && r.Own == "" {
-		return fmt.Errorf("the domain's disk %w; add its directory to guest-dirs in this agent's configuration", err)
+		reason, _ := errors.AsType[curableError](err)
+		return refusal{{fmt.Errorf("the domain's disk %w", err), reason.entries}}
 	}
 	return nil
 }
 
 func (c *checker) image(path string, readOnly bool) error {
-	err := c.guestFile(path)
-	if err != nil && readOnly && (c.firmware(path) == nil || c.isRelativeBase(path)) {
+	if !readOnly {
+		return c.guestFile(path)
+	}
+	err := c.readOnlyFile(path)
+	if err != nil && (c.firmware(path) == nil || c.isRelativeBase(path)) {
 		return nil
 	}
 	return err
@@ -59,25 +59,31 @@ func (c *checker) image(path string, readOnly bool) error {
 func (c *checker) isRelativeBase(path string) bool {
 	dir, rest, found := strings.Cut(path, "/../")
 	holdsCopy := slices.ContainsFunc(c.GuestDirs, func(copied string) bool { return filepath.Dir(copied) == dir })
-	if !found || !holdsCopy && c.guestFile(dir) != nil {
+	if !found || !holdsCopy && c.readOnlyFile(dir) != nil {
 		return false
 	}
 	dir = filepath.Clean(dir)
 	target, errTarget := c.locate(dir)
 	parent, errParent := c.locate(filepath.Dir(dir))
 	path = filepath.Dir(dir) + "/" + rest
-	return errTarget == nil && errParent == nil && filepath.Dir(target) == parent && (c.guestFile(path) == nil || c.isRelativeBase(path))
+	return errTarget == nil && errParent == nil && filepath.Dir(target) == parent && (c.readOnlyFile(path) == nil || c.isRelativeBase(path))
 }
 
-func (c *checker) guestFile(path string) error { return c.within(path, c.guestDirs()...) }
-func (c *checker) firmware(path string) error  { return c.within(path, firmwareDirs...) }
-func (c *checker) log(path string) error       { return c.within(path, logDir) }
+func (c *checker) guestFile(path string) error { return c.within(path, mayuse.Disks, c.guestDirs()...) }
+func (c *checker) firmware(path string) error {
+	return c.within(path, mayuse.Firmware, firmwareDirs...)
+}
+func (c *checker) log(path string) error { return c.within(path, mayuse.Logs, logDir) }
+
+func (c *checker) readOnlyFile(path string) error {
+	return c.within(path, mayuse.ReadOnly, slices.Concat(c.guestDirs(), c.Places(mayuse.Disks))...)
+}
 
 func (c *checker) firmwareData(path string) error {
 	if strings.Contains(path, ",") { // even a doubled one, or libvirt and QEMU would open two files
 		return fmt.Errorf("names %.200q, whose comma could give QEMU another option", path)
 	}
-	return c.guestFile(path)
+	return c.readOnlyFile(path)
 }
 
 // guestDirs leaves libvirt's own directory out if it is local, and so holds only this host's disks.
@@ -107,7 +113,7 @@ func (c *checker) socket(path string) error {
 	if isOwn && path == filepath.Clean(path) && slices.Contains(socketDirs, filepath.Dir(path)) {
 		return nil
 	}
-	if err := c.within(path); err != nil {
+	if err := c.within(path, mayuse.Sockets); err != nil {
 		return fmt.Errorf("is not named after the domain in %s, and %w", socketDirs[0], err)
 	}
 	return nil
@@ -120,15 +126,15 @@ func (c *checker) emulator(path string) error {
 	}
 	ours, err := c.host.Emulator(c.domain.get("type"), arch)
 	if err != nil {
-		return fmt.Errorf("cannot be checked: %w", err)
+		return cannotCheck(err)
 	}
 	if path == ours || path == filepath.Clean(path) && slices.Contains(programDirs, filepath.Dir(path)) && c.isSame(path, ours) {
 		return nil
 	}
-	if c.isUnder(path, c.allowedPaths()) && path == filepath.Clean(path) {
+	if c.isUnder(path, c.Places(mayuse.Any)) && path == filepath.Clean(path) {
 		return nil
 	}
-	return outsideError{path, []string{ours}}
+	return outside(path, path, ours)
 }
 
 func (c *checker) isSame(a, b string) bool {
@@ -137,12 +143,8 @@ func (c *checker) isSame(a, b string) bool {
 	return errA == nil && errB == nil && a == b
 }
 
-func (c *checker) allowedPaths() []string {
-	return slices.DeleteFunc(slices.Clone(c.Allowed), func(entry string) bool { return !filepath.IsAbs(entry) })
-}
-
-// within fails unless a path leads into one of the directories, or to a place that the operator allows.
-func (c *checker) within(path string, dirs ...string) error {
+// within fails unless a path leads into one of the directories, or to a place that the operator allows for that use.
+func (c *checker) within(path string, use mayuse.Use, dirs ...string) error {
 	if !filepath.IsAbs(path) || slices.Contains(strings.Split(path, "/"), "..") {
 		return fmt.Errorf("names %.200q, which is not a plain, absolute path", path)
 	}
@@ -151,12 +153,16 @@ func (c *checker) within(path string, dirs ...string) error {
 	}
 	target, err := c.locate(path)
 	if err != nil {
-		return fmt.Errorf("cannot be checked: %w", err)
+		return cannotCheck(err)
 	}
-	if !c.isUnder(target, slices.Concat(dirs, c.allowedPaths())) {
-		return outsideError{target, append(slices.Clone(dirs), "what the operator allows")}
+	if c.isUnder(target, slices.Concat(dirs, c.Places(mayuse.Any, use))) {
+		return nil
 	}
-	return nil
+	named := target
+	if strings.HasPrefix(target, "/dev/") && strings.HasPrefix(path, "/dev/") {
+		named = filepath.Clean(path) // which, unlike the kernel's name for a device, is the same on each host
+	}
+	return outside(target, c.entryFor(use, named), append(slices.Clone(dirs), "what the operator allows")...)
 }
 
 // locate says where a file is, or would be once libvirt had made it.
@@ -196,16 +202,16 @@ type OpenFile struct {
 // definition: the other host can swap a file for a link after the check, or name a file in an image's header.
 func (r Rules) Opened(host Host, domain string, file OpenFile) error {
 	c := &checker{Rules: r, host: host}
-	dirs := slices.Concat(c.guestDirs(), c.allowedPaths())
+	dirs := slices.Concat(c.guestDirs(), c.Places(mayuse.Any, mayuse.Disks))
 	if !file.Reads { // as no disk is opened. The other domains' keys and memory are in these directories too.
-		dirs = append(dirs, writtenByQEMU...)
+		dirs = slices.Concat(dirs, writtenByQEMU, c.Places(mayuse.Logs))
 	}
 	if !file.Writes && filepath.Base(file.Path) != "mem" { // QEMU reopens a disk to write, when the guest runs
-		dirs = append(dirs, readByQEMU...)
+		dirs = slices.Concat(dirs, readByQEMU, c.Places(mayuse.ReadOnly, mayuse.Firmware))
 	}
 	variables, _ := c.locate(nvramDir)
 	if !c.isUnder(file.Path, dirs) && !isNVRAM(file.Path, variables, domain) {
-		return fmt.Errorf("the domain's QEMU has opened %.200q, which its definition may not name; if that is right, add it to domains-may-use in this agent's configuration", file.Path)
+		return fmt.Errorf("the domain's QEMU has opened %.200q, which its definition may not name; if that is right, add it with `ferry allow`", file.Path)
 	}
 	return nil
 }

@@ -44,7 +44,7 @@ func parse(text string) (*element, error) {
 			return nil, err
 		}
 		inner := open[len(open)-1]
-		inMetadata := len(open) > 3 && open[2].name == "metadata"
+		inMetadata := len(open) > 3 && open[2].name == "metadata" || len(open) > 4 && open[1].name == "domainsnapshot" && open[3].name == "metadata"
 		switch token := token.(type) {
 		case xml.StartElement:
 			child, err := newElement(token)

@@ -9,7 +9,6 @@ package vet
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -19,12 +18,13 @@ type Rules struct {
 	// GuestDirs may hold their disks, kernels and initrds.
 	GuestDirs []string `json:"guest_dirs,omitzero"`
 
-	// Allowed has more directories or files, for any use, and more elements, such as
-	// devices/filesystem. Nothing within such an element is checked. It also has what network.go asks for.
+	// Allowed has the entries of package mayuse. Nothing within an element that it names is checked.
 	Allowed []string `json:"allowed,omitzero"`
 
 	// Own is a definition that this host's own libvirt has given, and that is to boot here again. It passes, and so do its disks.
 	Own string `json:"-"`
+
+	name, uuid string // see For
 }
 
 // A Host is where a definition is to run.
@@ -52,6 +52,10 @@ type Host interface {
 
 	// CarriesGuests reports whether a network device is a guest's own, or a tunnel for tenants.
 	CarriesGuests(name string) bool
+
+	// IsSpareVolumeKey reports whether the secret with that UUID or usage, if this host has it, is
+	// the key of a volume, and no domain here has it but the one with that UUID.
+	IsSpareVolumeKey(secret, domain string) (bool, error)
 }
 
 // Running checks the definition with which a domain is to go on running, and writes it anew.
@@ -74,12 +78,8 @@ type checker struct {
 	running bool
 	domain  *element
 
-	refusals []error
-	cures    []string // the entries of Rules.Allowed that would lift those, quoted
+	refusal refusal
 }
-
-// maxRefusals keeps an error within what a controller passes on.
-const maxRefusals = 6
 
 func (c *checker) rewrite(text string) (string, error) {
 	var err error
@@ -92,8 +92,8 @@ func (c *checker) rewrite(text string) (string, error) {
 	if err := c.domain.checkSingle("seclabel", "sysinfo"); err != nil {
 		return "", fmt.Errorf("the domain's definition %w", err)
 	}
-	if c.checkChildren(c.domain, ""); len(c.refusals) > 0 {
-		return "", c.refusal()
+	if c.checkChildren(c.domain, ""); len(c.refusal) > 0 {
+		return "", c.refusal
 	}
 	var out strings.Builder
 	c.domain.write(&out)
@@ -102,7 +102,7 @@ func (c *checker) rewrite(text string) (string, error) {
 
 func (c *checker) checkChildren(parent *element, parentPath string) {
 	for _, child := range parent.children {
-		if len(c.refusals) < maxRefusals {
+		if len(c.refusal) < maxEntries {
 			c.check(child, strings.TrimPrefix(parentPath+"/"+child.name, "/"))
 		}
 	}
@@ -118,37 +118,21 @@ func (c *checker) check(e *element, path string) {
 		c.checkChildren(e, path)
 		return
 	}
-	cure := path
-	if outside := (outsideError{}); errors.As(err, &outside) {
-		cure = filepath.Dir(outside.path)
+	reason, isCurable := errors.AsType[curableError](err)
+	if !isCurable && !errors.As(err, new(hostError)) {
+		reason.entries = []string{path}
 	}
-	unlisted, isUnlisted := errors.AsType[unlistedError](err)
-	if isUnlisted {
-		cure = unlisted.entry
-	}
-	if cure = fmt.Sprintf("%.200q", cure); !slices.Contains(c.cures, cure) {
-		c.refusals = append(c.refusals, fmt.Errorf("the domain's %.100q %w", path, err))
-		c.cures = append(c.cures, cure)
-	}
-	if isUnlisted { // a disk on a server may need a secret too
+	c.refusal = c.refusal.with(curableError{fmt.Errorf("the domain's %.100q %w", path, err), reason.entries})
+	if isCurable { // a disk on a server may need a secret too
 		c.checkChildren(e, path)
 	}
-}
-
-// refusal names all that is wrong, and then all the cures.
-func (c *checker) refusal() error {
-	all := c.refusals[0]
-	for _, next := range c.refusals[1:] {
-		all = fmt.Errorf("%w; %w", all, next)
-	}
-	return fmt.Errorf("%w; change the domain, or add %s to domains-may-use in this agent's configuration", all, strings.Join(c.cures, ", "))
 }
 
 func (c *checker) checkItself(e *element, kind string) error {
 	if !isListed(kind) {
 		return errors.New("is not among the parts that another host may send")
 	}
-	if err := c.secrets(e); err != nil {
+	if err := c.secrets(e, kind); err != nil {
 		return err
 	}
 	if rule := elementRules[kind]; rule != nil {

@@ -23,6 +23,10 @@ func (fakeHost) HasInterface(name string) bool           { return name == "tap-b
 
 func (h fakeHost) CarriesGuests(name string) bool { return h.HasInterface(name) }
 
+func (fakeHost) IsSpareVolumeKey(secret, _ string) (bool, error) {
+	return strings.HasPrefix(secret, "volume"), nil
+}
+
 func (fakeHost) VolumePath(pool, volume string) (string, error) {
 	if pool == "ceph" {
 		return "rbd/" + volume, nil
@@ -77,7 +81,7 @@ func TestWhatAnotherHostMayNotSend(t *testing.T) {
 		{"an entity", `<title>&secret;</title>`, "entity"},
 		{"a tag that closes another", `<os></devices>`, "not open"},
 		{"endless nesting", strings.Repeat("<cpu>", 1000), "too deeply"},
-		{"QEMU's arguments", `<qemu:commandline><qemu:arg value='-runas'/></qemu:commandline>`, `add "qemu:commandline"`},
+		{"QEMU's arguments", `<qemu:commandline><qemu:arg value='-runas'/></qemu:commandline>`, "allow qemu:commandline`"},
 		{"or under another prefix", `<cpu><x:commandline xmlns:x='urn:x'/></cpu>`, "not among"},
 		{"an attribute in a namespace", device(`<interface type='bridge' x:type='user'/>`), "namespace"},
 
@@ -102,7 +106,7 @@ func TestWhatAnotherHostMayNotSend(t *testing.T) {
 		{"a path where none is known", device(`<controller><novelty file='/etc/shadow'/></controller>`), "may name no file"},
 		{"an option inside a value", `<os><type machine='pc,firmware=/etc/shadow'/></os>`, "may name no file"},
 
-		{"a disk of the host's", disk("raw", `file='/etc/shadow'`, ""), `add "/etc"`},
+		{"a disk of the host's", disk("raw", `file='/etc/shadow'`, ""), "allow disks:/etc/shadow`"},
 		{"or its block device", disk("raw", `dev='/dev/sda'`, ""), "outside"},
 		{"by a link", disk("raw", `file='/guests/planted'`, ""), `"/etc/shadow"`},
 		{"by dots", disk("raw", `file='/guests/../etc/shadow'`, ""), "not a plain"},
@@ -127,22 +131,22 @@ func TestWhatAnotherHostMayNotSend(t *testing.T) {
 		{"another domain's variables", `<os><nvram>/var/lib/libvirt/qemu/nvram/db-2_VARS.fd</nvram></os>`, "outside"},
 		{"new variables behind a link", `<os><nvram>/guests/dir/new</nvram></os>`, `"/etc/cron.d/new"`},
 
-		{"a disk on any server", remote("raw", `protocol='nbd' name='x'`, `<host name='127.0.0.1' port='22'/>`), `add "nbd://127.0.0.1:22/x"`},
-		{"or on a second one", remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><host name='mine'/>`), `add "rbd://mine/pool"`},
-		{"or in another pool", remote("raw", `protocol='rbd' name='pool2/bank'`, `<host name='ceph'/>`), `add "rbd://ceph/pool2"`},
+		{"a disk on any server", remote("raw", `protocol='nbd' name='x'`, `<host name='127.0.0.1' port='22'/>`), "allow nbd://127.0.0.1:22/x`"},
+		{"or on a second one", remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><host name='mine'/>`), "allow rbd://mine/pool`"},
+		{"or in another pool", remote("raw", `protocol='rbd' name='pool2/bank'`, `<host name='ceph'/>`), "allow rbd://ceph/pool2`"},
 		{"by dots in its name", remote("raw", `protocol='rbd' name='pool/../bank'`, `<host name='ceph'/>`), "not a plain"},
 		{"by a slash in its server's", remote("raw", `protocol='rbd' name='bank'`, `<host name='ceph/pool'/>`), "slash"},
-		{"by this host's own configuration", remote("raw", `protocol='rbd' name='pool/db'`, ""), `add "rbd:///pool"`},
-		{"by one of its storage pools", disk("raw", `pool='ceph' volume='bank'`, ""), `add "pool:ceph"`},
+		{"by this host's own configuration", remote("raw", `protocol='rbd' name='pool/db'`, ""), "allow rbd:///pool`"},
+		{"by one of its storage pools", disk("raw", `pool='ceph' volume='bank'`, ""), "allow pool:ceph`"},
 		{"behind a file", remote("raw", `file='/guests/db' protocol='nbd' name='x'`, `<host name='vault'/>`), "two sources"},
 		{"under an image", disk("qcow2", `file='/guests/db'`, `<backingStore type='network'><format type='raw'/><source protocol='nbd' name='x'><host name='vault'/></source></backingStore>`), "not listed"},
 		{"as an image's data", disk("qcow2", `file='/guests/remote'`, "<backingStore/>"), "is no file"},
-		{"in a header that cannot be read", remote("qcow2", `protocol='rbd' name='pool/db'`, `<host name='ceph'/>`), `add "unread-headers"`},
-		{"or in one of another format", disk("vmdk", `file='/guests/db'`, "<backingStore/>"), `add "unread-headers"`},
+		{"in a header that cannot be read", remote("qcow2", `protocol='rbd' name='pool/db'`, `<host name='ceph'/>`), "allow unread-headers`"},
+		{"or in one of another format", disk("vmdk", `file='/guests/db'`, "<backingStore/>"), "allow unread-headers`"},
 		{"as the variables of UEFI", `<os><nvram type='network'><source protocol='nbd' name='x'/></nvram></os>`, "may not choose"},
-		{"a secret for a server", remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><auth username='admin'><secret type='ceph' usage='admin'/></auth>`), `add "secret:admin"`},
-		{"or for an image", disk("raw", `file='/guests/bank'`, `<encryption format='luks'><secret type='passphrase' usage='guests' uuid='5678'/></encryption>`), `add "secret:5678"`},
-		{"or for a TPM", device(`<tpm><backend type='emulator'><encryption secret='5678'/></backend></tpm>`), `add "secret:5678"`},
+		{"a secret for a server", remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><auth username='admin'><secret type='ceph' usage='admin'/></auth>`), "allow secret:admin`"},
+		{"or for an image", disk("raw", `file='/guests/bank'`, `<encryption format='luks'><secret type='passphrase' usage='guests' uuid='5678'/></encryption>`), "allow secret:5678`"},
+		{"or for a TPM", device(`<tpm><backend type='emulator'><encryption secret='5678'/></backend></tpm>`), "allow secret:5678`"},
 
 		{"a console that root writes anywhere", device(`<serial type='file'><source path='/etc/cron.d/new'/></serial>`), "outside"},
 		{"or where the other host can plant a link", device(`<console type='file'><source path='/guests/new'/></console>`), "outside"},
@@ -281,7 +285,7 @@ func TestARefusalNamesEveryEntryThatTheDomainNeeds(t *testing.T) {
 	const volume = `<disk type='network'><driver type='raw'/><auth><secret type='ceph' uuid='cinder'/></auth>
 		<source protocol='rbd' name='vms/db'><host name='ceph'/></source></disk>`
 	_, err := rules.Running(fakeHost{}, domain(device(volume+volume+`<filesystem/>`)))
-	if want := `add "rbd://ceph/vms", "secret:cinder", "devices/filesystem" to`; err == nil || !strings.Contains(err.Error(), want) {
+	if want := "run `ferry allow rbd://ceph/vms secret:cinder`; change the domain or, only if you trust every host with root on the others, run `ferry allow devices/filesystem`"; err == nil || !strings.Contains(err.Error(), want) {
 		t.Errorf("the refusal is %v, want %s", err, want)
 	}
 }

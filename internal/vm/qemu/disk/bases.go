@@ -17,7 +17,8 @@ type Base struct {
 	Name string `json:"name"` // by which the layer above opens it
 
 	// Description is as in an Identity. It is empty for a local file, which the move copies or compares.
-	Description string `json:"description,omitzero"`
+	Description string   `json:"description,omitzero"`
+	Note        BaseNote `json:"note,omitzero"`
 }
 
 // Bases describes each backing file in turn, if the disk has that ID.
@@ -32,9 +33,13 @@ func Bases(dirs guestfile.Dirs, path string, id fleet.DiskID) ([]Base, error) {
 		for _, l := range c.layers[1:] {
 			base := Base{Name: l.file.Name()}
 			if l.mayBeShared() {
-				if base.Description, err = l.describe(); err != nil {
-					return err
-				}
+				base.Note = l.note
+				base.Description, err = l.describe()
+			} else {
+				err = l.checkUnwritten() // its copy will have a time stamp of its own
+			}
+			if err != nil {
+				return err
 			}
 			bases = append(bases, base)
 		}
@@ -84,6 +89,8 @@ func (i *image) checkIs(source Base) error {
 		}
 		return nil
 	}
+	i.note = BaseNote{} // an earlier stay may have left another
+	i.recall(source.Note)
 	ours, err := i.describe()
 	if err == nil && ours != source.Description {
 		return i.notTheSources()

@@ -57,8 +57,12 @@ func Check(dirs guestfile.Dirs, path string, id fleet.DiskID) error {
 // openChain opens backing files itself, so that they are confined to dirs as the image is.
 // It refuses any other disk than the one with that ID, unless the ID is empty.
 func openChain(dirs guestfile.Dirs, path string, id fleet.DiskID) (*chain, error) {
+	return openChainFor(unix.O_RDWR, dirs, path, id)
+}
+
+func openChainFor(access int, dirs guestfile.Dirs, path string, id fleet.DiskID) (*chain, error) {
 	c := new(chain)
-	backing, format, err := c.add(dirs, path, formatOf(path), unix.O_RDWR)
+	backing, format, err := c.add(dirs, path, formatOf(path), access)
 	for err == nil && backing != "" {
 		if len(c.layers) == maxLayers {
 			err = fmt.Errorf("the disk %s has more than %d backing files; merge some with qemu-img rebase", path, maxLayers-1)
@@ -68,6 +72,9 @@ func openChain(dirs guestfile.Dirs, path string, id fleet.DiskID) (*chain, error
 		if err != nil {
 			err = fmt.Errorf("open a backing file of %s: %w", path, err)
 		}
+	}
+	if err == nil {
+		c.recallBases()
 	}
 	if err == nil && id != "" {
 		err = c.checkID(id)

@@ -124,7 +124,11 @@ func (c *chain) prepareToBoot(dirs guestfile.Dirs, id fleet.DiskID) error {
 	if err := c.checkBootable(dirs, id); err != nil {
 		return err
 	}
-	return c.lockAlone(dirs)
+	if err := c.lockAlone(dirs); err != nil {
+		return err
+	}
+	c.noteBases()
+	return nil
 }
 
 // CheckBoot says why a guest that passes Check could not boot from its disk. It takes no lock, so the guest may still be running.
@@ -151,6 +155,13 @@ func (c *chain) checkBootable(dirs guestfile.Dirs, id fleet.DiskID) error {
 	}
 	if err := unchecked.checkBaseImages(dirs); err != nil {
 		return err
+	}
+	for _, l := range c.layers[1:] {
+		if err := l.checkUnwritten(); err != nil && id != "" {
+			return err
+		} else if err != nil {
+			l.note = BaseNote{} // a new ID covers the file as it is now
+		}
 	}
 	if top := c.top(); top.shape.Format == Raw {
 		return checkRaw(top.file.Name(), top.header)

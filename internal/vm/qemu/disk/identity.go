@@ -61,7 +61,7 @@ func (i *image) describe() (string, error) {
 		id, _, err := identifyDevice(i)
 		return id, err
 	}
-	return fmt.Sprintf("file %d of %d bytes, written at %d.%09d", i.status.Ino, i.size, i.status.Mtime.Sec, i.status.Mtime.Nsec), nil
+	return cmp.Or(i.note.Description, i.describeFile()), nil
 }
 
 // prove fails unless the chain is the source's, and its storage answers now.

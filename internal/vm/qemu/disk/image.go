@@ -19,6 +19,7 @@ type image struct {
 	status    unix.Statx_t // when it was opened
 	size      int64        // likewise
 	alignment int64        // of offsets and lengths, for O_DIRECT
+	note      BaseNote     // of a backing file, if its disk has one that fits
 }
 
 func openImage(dirs guestfile.Dirs, path string, access int) (*image, error) {

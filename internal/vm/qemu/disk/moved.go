@@ -39,13 +39,16 @@ func Adopt(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32,
 		return err
 	}
 	defer c.close()
+	unproved, errBases := c.checkBases(source) // first, since it gives the backing files the source's notes
 	fingerprint, err := c.fingerprint()
-	unproved, errBases := c.checkBases(source)
 	if err := cmp.Or(err, c.checkBaseImages(dirs), errBases); err != nil {
 		return err
 	}
 	_, mark := id.Parts()
-	for name, value := range map[string]string{movedAttribute: fingerprint + " " + string(id), marksAttribute: mark, generationAttribute: fmt.Sprint(generation), unprovedAttribute: string(unproved)} {
+	for name, value := range map[string]string{
+		movedAttribute: fingerprint + " " + string(id), marksAttribute: mark, generationAttribute: fmt.Sprint(generation),
+		unprovedAttribute: string(unproved), basesAttribute: string(c.packNotes()),
+	} {
 		if err := unix.Fsetxattr(c.top().fd(), name, []byte(value), 0); err != nil {
 			return fmt.Errorf("mark the disk %s with an extended attribute: %w", path, err)
 		}

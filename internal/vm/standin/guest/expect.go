@@ -55,3 +55,18 @@ func (e Expectation) pagesInOneWindow(writes float64) (pages float64) {
 	}
 	return reached(e.size, 1)
 }
+
+// CachedShare is the share of memory that holds blocks of the disk, before the workload has written any.
+func CachedShare(fill fleet.Fill) float64 { return fill.Disk * (1 - 1.0/overwrittenOneIn) }
+
+// Ratio is about how many times zstd then shrinks the memory that is not zeros.
+func Ratio(fill fleet.Fill) float64 {
+	text, nonZero, ratio := fill.Text+fill.Disk, 1-fill.Zero, float64(plainRatio)
+	if text == 0 {
+		return 1
+	}
+	if fill.Disk > 0 {
+		ratio = ratioWithDisk
+	}
+	return nonZero / (nonZero - text + text/ratio)
+}

@@ -19,12 +19,13 @@ const (
 )
 
 // Boot gives memory, which must be all zeros, its first contents. Pages that
-// stay zero are not touched. Each run of the others is first passed to
+// stay zero, or are to be read from the disk, are not touched. Each run of the others is first passed to
 // allocate, which can save a fault for each page.
 func (g *Guest) Boot(allocate func([]byte)) {
 	for i := range g.state.writers {
 		g.state.writers[i].random = random(mix(mix(g.seed, forWriters), uint64(i)))
 	}
+	cached := g.cachedPieces()
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(1+g.pages()/pagesPerWorker, runtime.GOMAXPROCS(0)) {
@@ -34,17 +35,17 @@ func (g *Guest) Boot(allocate func([]byte)) {
 				if first >= g.pages() {
 					return
 				}
-				g.fill(first, min(first+fillChunk, g.pages()), allocate)
+				g.fill(first, min(first+fillChunk, g.pages()), cached, allocate)
 			}
 		})
 	}
 	workers.Wait()
 }
 
-func (g *Guest) fill(first, end int, allocate func([]byte)) {
+func (g *Guest) fill(first, end int, cached []bool, allocate func([]byte)) {
 	for first < end {
 		hole := first
-		for hole < end && g.kind(hole) != zero {
+		for hole < end && !cached[hole/piecePages] && g.kind(hole) != zero {
 			hole++
 		}
 		if hole > first {
@@ -53,7 +54,7 @@ func (g *Guest) fill(first, end int, allocate func([]byte)) {
 		for i := first; i < hole; i++ {
 			r := random(mix(mix(g.seed, forContents), uint64(i)))
 			if g.kind(i) == text {
-				writeText(g.page(i), &r)
+				writeText(g.page(i), &r, g.cache.identifierLength())
 			} else {
 				r.fill(g.page(i))
 			}
@@ -69,7 +70,7 @@ func (g *Guest) kind(page int) kind {
 		return noise
 	}
 	n := g.pages()
-	switch place := float64(shuffle(page, n, mix(g.seed, forKinds))); {
+	switch place := float64(shuffle(page, n, mix(g.seed, forKinds))) * (1 - fill.Disk); { // the cache takes as much of each
 	case place < math.Round(fill.Zero*float64(n)):
 		return zero
 	case place < math.Round((fill.Zero+fill.Text)*float64(n)):
@@ -85,15 +86,16 @@ var phrases = [...]string{
 
 // writeText writes a log: stock phrases, each with an identifier whose length
 // sets how well the page compresses.
-func writeText(page []byte, r *random) {
+func writeText(page []byte, r *random, identifierLength int) {
 	const digits = "0123456789abcdefghijklmnopqrstuv"
 	for len(page) > 0 {
 		page = page[copy(page, phrases[r.below(len(phrases))]):]
-		line := [...]byte{14: '\n'}
+		var room [32]byte
+		line := append(room[:identifierLength], '\n')
 		r.fill(line[:len(line)-1])
 		for i, b := range line[:len(line)-1] {
 			line[i] = digits[int(b)%len(digits)]
 		}
-		page = page[copy(page, line[:]):]
+		page = page[copy(page, line):]
 	}
 }

@@ -32,6 +32,7 @@ type state struct {
 	registers [service.Registers]uint64
 	cursor    atomic.Uint64 // of the sequential pattern
 	clock     Clock
+	diskSteps atomic.Int64 // that have been taken; see cache.go
 }
 
 // This does not compile if state outgrows its page.
@@ -44,6 +45,7 @@ type Guest struct {
 	seed     uint64
 	workload fleet.Workload
 	schedule schedule
+	cache    cache
 
 	// Arrival, unless nil, is told before each write.
 	Arrival *witness.Arrival
@@ -55,8 +57,8 @@ func Check(w fleet.Workload, memory fleet.Bytes) error {
 	switch {
 	case memory < 2*fleet.PageSize:
 		return errors.New("a stand-in needs at least two pages of memory")
-	case w.Fill.Zero < 0 || w.Fill.Text < 0 || w.Fill.Zero+w.Fill.Text > 1+1e-9:
-		return errors.New("the shares of zero and text pages must add up to between 0 and 1")
+	case w.Fill.Zero < 0 || w.Fill.Text < 0 || w.Fill.Disk < 0 || w.Fill.Zero+w.Fill.Text+w.Fill.Disk > 1+1e-9:
+		return errors.New("the shares of zero, text and disk pages must add up to between 0 and 1")
 	case d.Rate < 0 || d.Burst.Rate < 0 || d.Drift < 0 || d.Burst.For < 0:
 		return errors.New("the rates and times of a workload may not be negative")
 	case d.WorkingSet < 0 || d.WorkingSet > 1:
@@ -76,16 +78,21 @@ func Check(w fleet.Workload, memory fleet.Bytes) error {
 // New returns the guest that lives in memory, which it does not yet touch. The
 // workload must have passed Check. VMs that share a seed differ by their names.
 func New(memory []byte, name string, w fleet.Workload) *Guest {
-	hash := fnv.New64a()
-	hash.Write([]byte(name))
-	seed := mix(w.Seed, hash.Sum64())
+	seed := seedOf(name, w)
 	return &Guest{
 		state:    (*state)(unsafe.Pointer(&memory[0])),
 		data:     memory[fleet.PageSize:],
 		seed:     seed,
 		workload: w,
 		schedule: newSchedule(w.Dirty, seed),
+		cache:    newCache(w.Fill, fleet.Bytes(len(memory))),
 	}
+}
+
+func seedOf(name string, w fleet.Workload) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return mix(w.Seed, hash.Sum64())
 }
 
 // BeforeResume must be called before the guest runs, and writes to its first page.
@@ -102,10 +109,10 @@ func (g *Guest) Registers() []byte {
 }
 
 // Answer turns a request into its reply, in place, and reports whether it was
-// one. It may run beside the writers, but not beside itself.
+// one. It may run beside the writers, but not beside itself. A guest answers nobody until it has filled its cache.
 func (g *Guest) Answer(message []byte, now Clock) bool {
 	request, err := service.ParseRequest(message)
-	if err != nil {
+	if err != nil || !g.isWarm() {
 		return false
 	}
 	register := &g.state.registers[request.Register]

@@ -56,6 +56,9 @@ const (
 	forKinds
 	forContents
 	forWriters
+	forCache
+	forExtents
+	forDisk
 )
 
 // shuffle maps i to its place in a random order of 0 to n-1, with no table: a

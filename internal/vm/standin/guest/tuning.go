@@ -30,3 +30,25 @@ const (
 	fillChunk      = 512
 	pagesPerWorker = 32 << 10
 )
+
+// A cache of the disk, as real guests had it (journal/notes.md).
+const (
+	// A read is of 256 KiB, into pieces of memory that are scattered.
+	piecePages, piecesPerRead = 16, 4
+
+	// One page in overwrittenOneIn is put to another use after its read.
+	overwrittenOneIn = 10
+
+	// cacheLifetime is how long the guest takes to replace its whole cache.
+	cacheLifetime = 100 * time.Minute
+
+	// diskPerCache is how much larger the disk is than the cache. A lab keeps its disks in memory.
+	diskPerCache = 1.25
+
+	// firmwareTime passes between the boot and the first read. It is a guess.
+	firmwareTime = time.Second
+
+	// The identifiers in a text set how well it compresses. With a disk that is 2.7 times, as real guests' memory does.
+	plainIdentifier, identifierWithDisk = 14, 24
+	plainRatio, ratioWithDisk           = 3, 2.7
+)
