@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -63,7 +63,7 @@ type script struct {
 
 func start(t *testing.T, k *kernel) (*Endpoint, *script) {
 	authority := must.Get(pki.NewAuthority())
-	reflector := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), 1})
+	reflector := storetest.Loopback()
 	s := &script{T: t, id: must.Get(authority.Identity(pki.Reflector, "r"))}
 	s.listener = must.Get(session.Listen(t.Context(), netip.AddrPortFrom(reflector, fleet.RoutePort), nil))
 	context.AfterFunc(t.Context(), func() { s.listener.Close() })
