@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test timed-units core-labs test-ci compile raced-units plain-units test-long test-debian13 test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test timed-units core-labs other-labs stress test-ci compile raced-units plain-units test-long test-debian13 test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -86,14 +86,20 @@ test-all: test-ci test-long test-debian13 test-simulation test-hosts
 # test-ci is the gate, which .ci/run runs. It compiles first, since compilers stall a virtual machine.
 test-ci:
 	.ci/install
-	$(call side-by-side,lint compile generated-is-current simulation)
-	$(call side-by-side,raced-units plain-units)
-	$(MAKE) timed-units core-labs
+	@test/stages lint,compile,generated-is-current,simulation raced-units,plain-units timed-units core-labs other-labs
+
+other-labs:
 	@echo "go test (the lab tests that are in neither test/core.txt nor test/long.txt)"
 	@$(LABS) -skip '$(CORE_LABS)|$(LONG_LABS)' ./test
 
-# side-by-side makes one target at a time for every eight cores, and fails if any fails.
-side-by-side = printf '%s\n' $(1) | xargs -n 1 -P $$((($$(nproc) + 7) / 8)) $(MAKE) --no-print-directory
+# stress repeats the tests that RUN names while random processes of theirs stand still. STALL takes the flags of test/stall.
+PACKAGE = ./test
+COUNT = 10
+stress:
+	$(if $(RUN),,$(error name the tests, as in: make stress RUN=TestDrains))
+	.ci/install
+	go build -o $(OUT)/stall ./test/stall
+	$(LABS) -count=$(COUNT) -exec '$(abspath $(OUT))/stall $(STALL)' -run '$(value RUN)' $(PACKAGE)
 
 # The gate runs each unit test under the race detector. It runs a package without the detector only
 # if test/long.txt lists it, or if the detector leaves some of its tests out.

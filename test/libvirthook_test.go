@@ -76,7 +76,10 @@ func TestADomainThatWasLostInItsMoveStartsAgainOnItsSource(t *testing.T) {
 	})
 	l.moveUntil(cut)
 	here.boot()
-	l.eventually("libvirt starts the domain", func() bool { return here.succeeds("virsh start db") })
+	l.eventually("libvirt starts the domain", func() bool {
+		out, err := here.attempt("virsh start db")
+		return err == nil || isStartedByAgent(out)
+	})
 	here.sh("virsh list --autostart --name | grep db")
 	l.eventually("Ferry has taken it back", func() bool { return l.vm("db").State == "running" })
 }

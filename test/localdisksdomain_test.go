@@ -87,7 +87,7 @@ func (d flushingDomain) start(host string) {
 	d.t.Helper()
 	d.eventually("libvirt starts the domain on "+host, func() bool {
 		_, err := d.virshOn(host, "start", "db-0")
-		return err == nil
+		return err == nil || isStartedByAgent(err.Error())
 	})
 	d.awaitState("running")
 }
