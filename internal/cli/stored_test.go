@@ -30,7 +30,7 @@ import (
 )
 
 // releases names the archives, oldest first.
-var releases = []string{"4cce483", "85a756e2", "8d6a4501", "a5fe861a", "0.3.0"}
+var releases = []string{"4cce483", "85a756e2", "8d6a4501", "a5fe861a", "29194079"}
 
 // A storedFleet is an unpacked archive of what an earlier release stored. See testdata/stored/README.md.
 type storedFleet struct {

@@ -55,7 +55,7 @@ func wantSameJSON(t *testing.T, read any, stored []byte) {
 
 func TestTheLabelsOfEarlierReleasesOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"8d6a4501", "a5fe861a", "0.3.0"} {
+	for _, commit := range []string{"8d6a4501", "a5fe861a", "29194079"} {
 		t.Run(commit, func(t *testing.T) { openLabels(t, "testdata/"+commit+".tar.gz") })
 	}
 }
