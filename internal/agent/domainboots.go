@@ -44,6 +44,9 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		return reply(&agentv1.ShowDefinitionResponse{Definition: packDefinition(p, about), StorageHasStalled: about.Stalled}, nil)
 	}
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
+	if err == nil && a.domains.Recorder().Inherit(libvirt.Marker{Name: record.VM.Name, UUID: record.VM.Domain.UUID}, req.Msg.Predecessor) {
+		p, about, version, err = a.vms.DescribeDomain(ctx, record.VM.Spec)
+	}
 	includes.Version = version
 	p.Includes, p.Gap = includes, a.domains.Daemon.Gap()
 	answer := &agentv1.ShowDefinitionResponse{Version: version}

@@ -7,6 +7,8 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 )
 
 // printable makes a host's text fit to be shown on an operator's terminal: it is
@@ -23,6 +25,9 @@ func printable(text string) string {
 	}, text)
 }
 
+// disksOfAStart is XML that only another agent reads, and that must reach it whole.
+var disksOfAStart = new(agentv1.StartByHand).ProtoReflect().Descriptor().FullName().Append("disks")
+
 // makePrintable leaves the keys of maps alone, since they are only looked up.
 func makePrintable(message protoreflect.Message) {
 	// Setting a field costs far more than reading it, and nearly all text is printable.
@@ -38,6 +43,7 @@ func makePrintable(message protoreflect.Message) {
 	}
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
+		case field.FullName() == disksOfAStart:
 		case field.IsList():
 			for i := range value.List().Len() {
 				clean(field.Kind(), value.List().Get(i), func(v protoreflect.Value) { value.List().Set(i, v) })

@@ -565,4 +565,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1620: a stalled fill stops every start on its host](bug-1620-a-stalled-fill-stops-every-start.md) | Fixed for fills, but not for the other files that an agent opens. |
 | [Bugs 1820 to 1825: wrong answers of drains, forecasts and the history](bug-1820-answers-of-drains.md) | Fixed, but 1821 only in part. |
 | [Bugs 1880, 1882 and 1900: a move in a reboot, a long redirect, and a dead host in a preparation](bug-1880-reboots-redirects-and-a-dead-host.md) | Fixed. |
+| [Bug 2004: a detached disk comes back on an older image](bug-2004-a-detached-disks-old-image.md) | Fixed. |
+| [Bug 2021: a dead share that a domain has left hangs its start](bug-2021-a-dead-share-that-a-domain-has-left.md) | Fixed. |
+| [Bug 2110: an upgrade forgets the images that the last release recorded](bug-2110-the-last-releases-images.md) | Fixed. |
+| [Bug 2111: an old network disk passes under another name of its server](bug-2111-an-old-server-by-another-name.md) | Fixed. |
+| [Bug 2112: daily backups push old images out of the history](bug-2112-a-long-history.md) | Fixed. |
+| [Bug 2113: a start by hand on another host is refused if it has many images](bug-2113-the-disks-of-a-start-are-cut-short.md) | Fixed. |
+| [Bug 2114: a search for linked clones takes unread files for none](bug-2114-an-unfinished-search-for-clones.md) | Fixed, up to about a million files. |
+| [Bug 2115: a running domain leaves with a stopped transient domain's disk](bug-2115-a-running-domain-and-a-stopped-transient-one.md) | Fixed. |
 | [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |

@@ -22,13 +22,20 @@ So such a start now needs a controller, as any other does. Only shared images ke
 
 An agent's status may take 1 MiB, so it carries 256 KiB of disks at a time, and further starts wait their turn.
 
+## Two later fixes
+
+Both were known only from reading the code.
+
+**An adoption on another host began a new history,** so an image that the domain had left by a block copy passed for a new disk. The leader now sends a host the ledger's copy when another host has saved that,
+and the host adds that history to its own before it answers. That costs one read of the ledger for each save. Passing the history with the leave for the start was rejected: `virsh migrate` asks for none.
+
+**Any start passed if the owner was down, and its saved copy might lack a switch.** The copy may then call the true image an old one, as after a commit, or a block copy back to an old path.
+But either of those writes the image. So a superseded file that nothing has written since the guest left it is now refused.
+
 ## What was left
 
-All but the first are known only from reading the code.
-
-- **The owner is down, and an intent or the image log shows that the copy may lack a switch.** The record may then call the true image an old one, as after a commit, so any start passes.
+- **The owner died before it reported the switch** that superseded the image. The image is then the last that anybody knows. A block device or a network disk passes too, since it has no time stamp.
 - **The second host's agent or store is down,** or the owner's agent is of 0.2.0, or the copy was saved by one. Nothing judges the start.
-- **An adoption on another host begins a new history.** An image that the domain left earlier, by a block copy, then passes for a new disk with `virsh`. A base is still known, since it is in the chain.
-- **A run that is never adopted leaves no record.** If it switches images, its owner still takes the earlier ones for the last.
+- **A run that is never adopted leaves no record.** If it switches images, its owner still takes the earlier ones for the last. Asking for `--new-disk` after every such run would refuse a domain that has only come home.
 
-**Tests.** `TestVirshBootsNoOldImageOnAnotherHost`, `TestVirshBootsTheImageThatADeadHostNeverReported` and `TestAStartOnAnotherHostKeepsToTheRuleForBoots`. A managed save, a revert and the way on by `ferry vm release` were each tried once in a lab, and have no test.
+**Tests.** `TestVirshBootsNoOldImageOnAnotherHost`, `TestVirshBootsTheImageThatADeadHostNeverReported`, `TestNoBootUsesAnImageThatADetachedDiskHasLeft` and `TestAStartOnAnotherHostKeepsToTheRuleForBoots`. A managed save, a revert and the way on by `ferry vm release` were each tried once in a lab, and have no test.

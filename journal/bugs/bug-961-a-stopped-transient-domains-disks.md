@@ -10,6 +10,6 @@ Fixed. An independent review of disks and domains found it. It is what the fixes
 
 **Cost.** One file for each transient domain, and one read of the ledger for each that is stopped, in each search.
 
-**What is left.** A domain that was stopped before its host's upgrade has no such file until it has run again. A running domain may still leave with a disk that a stopped transient one names too.
+**What is left.** A domain that was stopped before its host's upgrade has no such file until it has run again. [Bug 2115](bug-2115-a-running-domain-and-a-stopped-transient-one.md) is the same mistake in a live move.
 
 **Test.** `TestATemplateStaysWithAStoppedTransientClone` failed without the fix.

@@ -5034,7 +5034,9 @@ type ShowDefinitionRequest struct {
 	// With to_restart: the domain is to boot on this host, which must have all that it needs for that.
 	Stays bool `protobuf:"varint,37,opt,name=stays,proto3" json:"stays,omitempty"`
 	// StartByHand.disks, for the host to judge by the rule for boots. Older agents ignore this.
-	OfferedDisks  string `protobuf:"bytes,41,opt,name=offered_disks,json=offeredDisks,proto3" json:"offered_disks,omitempty"`
+	OfferedDisks string `protobuf:"bytes,41,opt,name=offered_disks,json=offeredDisks,proto3" json:"offered_disks,omitempty"`
+	// The ledger's Definition.packed, if another host has saved it. It has the images that the domain had there. Older agents ignore this.
+	Predecessor   []byte `protobuf:"bytes,58,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5130,6 +5132,13 @@ func (x *ShowDefinitionRequest) GetOfferedDisks() string {
 		return x.OfferedDisks
 	}
 	return ""
+}
+
+func (x *ShowDefinitionRequest) GetPredecessor() []byte {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
 }
 
 type ShowDefinitionResponse struct {
@@ -7794,7 +7803,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\x99\x02\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xbb\x02\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
@@ -7805,7 +7814,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"to_restart\x18\x14 \x01(\bR\ttoRestart\x12\x18\n" +
 	"\aoutline\x18\x15 \x01(\bR\aoutline\x12\x14\n" +
 	"\x05stays\x18% \x01(\bR\x05stays\x12.\n" +
-	"\roffered_disks\x18) \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\fofferedDisks\"\xd5\x02\n" +
+	"\roffered_disks\x18) \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\fofferedDisks\x12 \n" +
+	"\vpredecessor\x18: \x01(\fR\vpredecessor\"\xd5\x02\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +

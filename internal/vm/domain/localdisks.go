@@ -16,7 +16,7 @@ import (
 // RunningFiles is libvirt.Conn.RunningFiles.
 func (c Config) RunningFiles(ctx context.Context, vm fleet.Spec) (files []libvirt.LocalFile, s *libvirt.ShutOff, err error) {
 	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
-		files, s, err = daemon.RunningFiles(domain, c.Addr)
+		files, s, err = daemon.RunningFiles(domain, c.Addr, c.Adoptions())
 		return err
 	})
 	return files, s, err

@@ -185,19 +185,10 @@ func (c Config) Uses(ctx context.Context, hasLeft func(libvirt.Marker) bool) (us
 		return nil, nil
 	}
 	err = c.withDaemon(ctx, fleet.Spec{}, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
-		var ended []string
-		for _, m := range c.Adoptions().All() {
-			text, err := c.Adoptions().Transient(m.UUID)
-			if err != nil {
-				return err
-			} else if text == "" {
-				continue
-			}
-			if _, err := daemon.DomainLookupByUUID(m.Domain().UUID); virt.IsNotFound(err) && !hasLeft(m) {
-				ended = append(ended, text)
-			}
+		ended, err := c.Adoptions().EndedTransients(daemon, hasLeft)
+		if err == nil {
+			uses, err = daemon.Uses(ended...)
 		}
-		uses, err = daemon.Uses(ended...)
 		return err
 	})
 	return uses, err

@@ -25,13 +25,9 @@ func (r Recorder) CheckStart(domain Marker, definition string) error {
 	return r.check(domain, definition, true)
 }
 
-// CheckStartElsewhere is CheckStart for a start by hand on another host. It sets no image aside.
+// CheckStartElsewhere is CheckStart for a start by hand on another host.
 func (r Recorder) CheckStartElsewhere(domain Marker, definition string) error {
-	last, err := r.lastOf(domain)
-	if last != nil {
-		_, err = r.judge(last, definition, true)
-	}
-	return err
+	return r.CheckStart(domain, definition)
 }
 
 // lastOf returns nil if the domain has no record.
@@ -48,42 +44,36 @@ func (r Recorder) check(domain Marker, definition string, takesForeign bool) err
 	if last == nil {
 		return err
 	}
-	setAside, err := r.judge(last, definition, takesForeign)
-	if setAside != nil {
-		history := setAside()
-		_, _ = r.update(domain.UUID, func(old *lastImages) (*lastImages, error) { // or else the run's first new image ends what was aside
-			if old == nil || old.Run != last.Run {
-				return nil, nil
-			}
-			old.History = history
-			return old, nil
-		})
-	}
-	return err
+	return r.judge(last, definition, takesForeign)
 }
 
-// judge holds a definition to a record. If it takes a foreign image, setAside gives the history for that boot.
-func (r Recorder) judge(last *lastImages, definition string, takesForeign bool) (setAside func() History, err error) {
-	next, err := Parse(definition)
+// judge holds a definition to a record.
+func (r Recorder) judge(last *lastImages, definition string, takesForeign bool) error {
+	b, err := r.bootOf(last, definition)
 	switch {
-	case err != nil:
-		return nil, err
+	case err != nil || last.Excused:
+		return err
 	case last.Doubt == endedInPivot:
-		return nil, errors.New("the domain ended in the pivot of a block job, so either image may have the guest's last writes")
+		return errors.New("the domain ended in the pivot of a block job, so either image may have the guest's last writes")
 	case last.Doubt == endedUnseen:
-		return nil, errors.New("the domain was changed just before its host lost power, as in a snapshot, so the guest's last writes may be in an image that Ferry has not seen")
+		return errors.New("the domain was changed just before its host lost power, as in a snapshot, so the guest's last writes may be in an image that Ferry has not seen")
 	}
-	b := boot{lastImages: last, takesForeign: takesForeign}
+	b.takesForeign = takesForeign
+	return b.check()
+}
+
+func (r Recorder) bootOf(last *lastImages, definition string) (boot, error) {
+	next, err := Parse(definition)
+	if err != nil {
+		return boot{}, err
+	}
+	b := boot{lastImages: last, old: oldFilesOf(last.User)}
 	for _, drive := range next.xml.Devices.Disks {
 		if layers := r.layersAtBoot(last.User, drive); len(layers) > 0 && drive.Target != nil {
 			b.disks = append(b.disks, bootDisk{drive.Target.Dev, layers, keepsWrites(drive)})
 		}
 	}
-	unmatched, spare, err := b.check()
-	if err == nil && takesForeign && len(spare) > 0 {
-		setAside = func() History { return b.setAside(unmatched, spare) }
-	}
-	return setAside, err
+	return b, nil
 }
 
 // Overrule says how to boot a domain that CheckBoot refuses, even while Ferry is down.
@@ -105,6 +95,7 @@ type boot struct {
 	*lastImages
 	disks        []bootDisk
 	takesForeign bool
+	old          oldFiles
 }
 
 type bootDisk struct {
@@ -114,9 +105,9 @@ type bootDisk struct {
 	keepsWrites bool
 }
 
-// check also returns the recorded disks that the boot drops, and its own that are new.
-func (b boot) check() (unmatched []lastDisk, spare []bootDisk, err error) {
-	spare = slices.Clone(b.disks)
+func (b boot) check() error {
+	var unmatched []lastDisk
+	spare := slices.Clone(b.disks)
 	for _, was := range b.Disks {
 		i := slices.IndexFunc(spare, func(d bootDisk) bool { return b.continues(d, was) })
 		if i < 0 {
@@ -124,7 +115,7 @@ func (b boot) check() (unmatched []lastDisk, spare []bootDisk, err error) {
 			continue
 		}
 		if err := b.checkFiles(spare[i], was); err != nil {
-			return nil, nil, err
+			return err
 		}
 		spare = slices.Delete(spare, i, i+1)
 	}
@@ -132,12 +123,17 @@ func (b boot) check() (unmatched []lastDisk, spare []bootDisk, err error) {
 	for _, was := range unmatched {
 		for _, d := range spare {
 			if b.mayBeOlderState(d, was) {
-				return nil, nil, fmt.Errorf("its next boot would open %s, but the guest last wrote %s to %s; name that image in its definition",
+				return fmt.Errorf("its next boot would open %s, but the guest last wrote %s to %s; name that image in its definition",
 					d.layers[0], was.Target, was.Images[0].layer)
 			}
 		}
 	}
-	return unmatched, spare, nil
+	for _, d := range b.disks {
+		if err := b.checkNotSuperseded(d); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayBeOlderState reports whether a disk that continues none could be an older state of one that is gone.
@@ -151,15 +147,15 @@ func (b boot) mayBeOlderState(d bootDisk, gone lastDisk) bool {
 	return d.keepsWrites && !b.isForeign(d, gone) // an old definition may have had the disk on another bus
 }
 
-// isForeign reports whether the record knows every image that the domain has had, and a disk has none that may have a later state.
+// isForeign reports whether a disk is one that was detached, or surely has no image that the domain has had.
 func (b boot) isForeign(d bootDisk, gone lastDisk) bool {
 	isKnown := func(l layer) bool {
 		hasIt := func(was lastDisk) bool {
 			return slices.ContainsFunc(was.Images, func(image lastImage) bool { return b.names(l, image) })
 		}
-		return b.hasHad(l) || slices.ContainsFunc(b.Disks, hasIt)
+		return b.recall(l) != nil || slices.ContainsFunc(b.Disks, hasIt)
 	}
-	return b.isWhole() && (!slices.ContainsFunc(d.layers, isKnown) || b.isAside(d, gone))
+	return b.returns(d, gone) || b.isWhole() && !slices.ContainsFunc(d.layers, isKnown)
 }
 
 // continues reports whether a disk shows the guest what it last wrote, if the files are still the same.
@@ -187,7 +183,12 @@ func (b boot) latest(was lastDisk) []lastImage {
 // addsNothing is true of an overlay that the guest never wrote, and of one that `qemu-img commit` has
 // merged into its base. That empties the overlay, which its operator then usually deletes.
 func (b boot) addsNothing(overlay, base lastImage) bool {
-	if _, err := b.sight(overlay.Path); errors.Is(err, os.ErrNotExist) && overlay.Path != "" {
+	if !b.old.answers(overlay.Path) {
+		return false
+	} else if b.old.isMissing(overlay.Path) {
+		if !b.old.answers(base.Path) {
+			return false
+		}
 		now, err := b.sight(base.Path)
 		return err == nil && base.Modified != 0 && now.modified > base.Modified
 	}
@@ -207,7 +208,7 @@ func (b boot) names(l layer, image lastImage) bool {
 	}
 	// Another file system may have a file of the same number.
 	isUnchanged := now.size == image.Size && now.modified == image.Modified
-	return image.File.Device != "" || isUnchanged || b.User.isSameFile(l.Path, image.Path)
+	return image.File.Device != "" || isUnchanged || b.old.isAt(image.Path, l.Path)
 }
 
 // hasMoved reports whether an image has left its path since the run ended, and another file has its size and
@@ -218,8 +219,7 @@ func (b boot) hasMoved(image lastImage, to sighting) bool {
 			return false // that is one of the domain's other images
 		}
 	}
-	_, err := b.sight(image.Path)
-	return errors.Is(err, os.ErrNotExist) && image.Modified != 0 && to.size == image.Size && to.modified == image.Modified
+	return image.Modified != 0 && to.size == image.Size && to.modified == image.Modified && b.old.isMissing(image.Path)
 }
 
 // checkFiles fails if a file of a disk has been replaced, or if the definition leaves out one of its bases.
@@ -234,7 +234,7 @@ func (b boot) checkFiles(d bootDisk, was lastDisk) error {
 		var err error
 		if i := slices.IndexFunc(layers, isIt); i >= 0 {
 			err = b.checkFile(layers[i].Path, image, depth == 0)
-		} else if slices.ContainsFunc(byHeaders, isIt) && !b.User.isEmptyOverlay(image.layer) {
+		} else if slices.ContainsFunc(byHeaders, isIt) && !(b.old.answers(image.Path) && b.User.isEmptyOverlay(image.layer)) {
 			err = fmt.Errorf("its definition leaves %s out of the backing files of %s; name that image there", image.Name, layers[0].Name)
 		}
 		if err != nil {

@@ -1,18 +1,12 @@
 package libvirt
 
 import (
-	"bytes"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
-
-	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+	"time"
 )
 
-// This file remembers every image that a domain has had, on any host. The rule for boots thereby
-// tells a new disk from an older state of one. See journal/one-rule-for-boots.md.
+// This file remembers every image that a domain has had, on any host, and which image has superseded
+// it. superseded.go holds each boot to that. See journal/one-rule-for-boots.md.
 
 // A History goes with its domain from host to host.
 type History struct {
@@ -20,122 +14,225 @@ type History struct {
 
 	// Whole means that the domain is not known to have had any other.
 	Whole bool `json:"whole,omitzero"`
-
-	// Aside has the paths of images that the domain gave up for unrelated ones, and which so have no later
-	// state. That holds for as long as it has only the images in AsideFor, since any other could be a copy.
-	Aside    []string `json:"aside,omitzero"`
-	AsideFor []string `json:"aside_for,omitzero"`
 }
 
 type knownImage struct {
 	layer
 	File fileID `json:"file,omitzero"`
+
+	// By names the image that has, or may have, later writes to the same disk.
+	By string `json:"by,omitzero"`
+
+	// Written means that the image has been the top of a disk, and so is no template.
+	Written bool `json:"written,omitzero"`
+
+	// Target is set while the image is the top of a disk. Left is when the guest could last write it, unless it still can.
+	Target string    `json:"target,omitzero"`
+	Left   time.Time `json:"left,omitzero"`
+
+	// Doubtful means that its disk was detached while the guest had images that Ferry has not seen.
+	Doubtful bool `json:"doubtful,omitzero"`
 }
 
-// maxHistory keeps a History to a few kB, once it is compressed.
-const maxHistory = 256
+// isDetached reports whether an image has the last writes to a disk that the domain no longer has.
+func (k knownImage) isDetached() bool { return k.Written && k.Target == "" && k.By == "" }
 
-// with adds the images that a run has now.
-func (h History) with(images []lastImage) History {
+const (
+	// maxHistory keeps a History to under 100 kB. That is three years of daily snapshots.
+	maxHistory = 1024
+
+	// maxCompared is how many detached disks a new image is compared with. Each costs up to 8 MiB of reading.
+	maxCompared = 8
+)
+
+// A sight is what one look at a run shows.
+type sight struct {
+	disks  []lastDisk
+	copies map[string][]layer // by target: the images that its block job is writing
+	ended  time.Time
+
+	isSameRun bool // as at the last look
+	hasGap    bool // the daemon has opened an image since then that neither look shows
+}
+
+// find returns nil for an image that the domain has not had. The result is good until the next add.
+func (h History) find(name string) *knownImage {
+	if i := slices.IndexFunc(h.Images, func(k knownImage) bool { return k.String() == name }); i >= 0 {
+		return &h.Images[i]
+	}
+	return nil
+}
+
+func (h *History) add(image lastImage) {
+	image.Index = 0
+	known := h.find(image.String())
+	if known == nil {
+		h.Images = append(h.Images, knownImage{layer: image.layer, File: image.File})
+	} else if known.layer = image.layer; image.File.isKnown() {
+		known.File = image.File
+	}
+}
+
+// supersede is for two images that surely are of one disk.
+func (h History) supersede(old, by string) {
+	for i, k := range h.Images {
+		if (k.String() == old || k.By == old) && k.String() != by {
+			h.Images[i].By = by
+		}
+	}
+}
+
+// with returns the history after a look at a run.
+func (h History) with(now sight, files oldFiles) History {
+	before := h
 	h.Images = slices.Clone(h.Images)
-	for _, image := range images {
-		entry := knownImage{layer: layer{Name: image.Name, Path: image.Path, Servers: image.Servers}, File: image.File}
-		switch i := slices.IndexFunc(h.Images, func(had knownImage) bool { return had.layer == entry.layer }); {
-		case i < 0:
-			h.Images = append(h.Images, entry)
-		case entry.File.isKnown():
-			h.Images[i] = entry
+	tops := map[string]bool{}
+	var arrived []lastDisk
+	for _, d := range now.disks {
+		for _, image := range d.Images {
+			h.add(image)
 		}
-		if !slices.Contains(h.AsideFor, image.String()) {
-			h.Aside, h.AsideFor = nil, nil
+		for _, l := range now.copies[d.Target] {
+			h.add(lastImage{layer: l})
+		}
+		tops[d.top()] = true
+		if known := before.find(d.top()); known == nil || known.Target == "" {
+			arrived = append(arrived, d)
 		}
 	}
-	if excess := len(h.Images) - maxHistory; excess > 0 {
-		h.Images, h.Whole = h.Images[excess:], false
+	for _, d := range now.disks {
+		h.noteDisk(d, now, tops)
 	}
-	return h
-}
-
-// hasHad reports whether a layer is in the history: by its name, through a link, or after a rename.
-func (b boot) hasHad(l layer) bool {
-	now, err := b.sight(l.Path)
-	target, _ := filepath.EvalSymlinks(l.Path) // it may be on the network
-	return slices.ContainsFunc(b.History.Images, func(had knownImage) bool {
-		if l.isAt(had.layer) || had.Path != "" && had.Path == target {
-			return true
+	for _, was := range before.Images {
+		if was.Target != "" && !tops[was.String()] {
+			h.noteDeparture(was, arrived, before, now, files)
 		}
-		// A deleted file's inode is used again, and not all storage tells a file's birth.
-		return err == nil && had.File.isKnown() && now.id.is(had.File) &&
-			(had.File.Device != "" || had.File.Born != 0 && now.id.Born != 0 || b.User.isSameFile(l.Path, had.Path))
-	})
+	}
+	for _, d := range arrived {
+		if before.find(d.top()) == nil {
+			h.noteCopies(d, files)
+		}
+	}
+	return h.trimmed(files)
 }
 
-// hasNewMonitors reports whether a layer is an image on Ceph, all of whose monitors have been replaced.
-// Another cluster has another key, or else is one that the domain has left.
-func (b boot) hasNewMonitors(l layer, image lastImage) bool {
-	return strings.HasPrefix(l.Name, "rbd:") && l.Name == image.Name && l.Secret == image.Secret && b.isWhole() && !b.hasHad(l)
+// noteDisk makes a disk's top the latest of its images. One that runs beside the image which
+// superseded it, as a backup that has been attached does, stays superseded.
+func (h History) noteDisk(d lastDisk, now sight, tops map[string]bool) {
+	for _, base := range d.Images[1:] {
+		h.supersede(base.String(), d.top())
+	}
+	for _, l := range now.copies[d.Target] {
+		h.supersede(l.String(), d.top())
+	}
+	top := h.find(d.top())
+	if !tops[top.By] {
+		if later := h.find(top.By); later != nil && later.By == "" && top.Target == "" { // as after a commit, or by --new-disk
+			later.By = d.top()
+		}
+		top.By = ""
+	}
+	top.Written, top.Target, top.Left, top.Doubtful = true, d.Target, now.ended, false
 }
 
-// isAside reports whether a disk is an image that was set aside, and that is still unrelated to one that is gone.
-func (b boot) isAside(d bootDisk, gone lastDisk) bool {
-	return slices.Contains(b.History.Aside, d.layers[0].Path) && b.User.areUnrelated(gone.Images[0].layer, d.layers[0])
+// noteDeparture finds what has taken the place of an image that is no longer the top of a disk.
+func (h History) noteDeparture(was knownImage, arrived []lastDisk, before History, now sight, files oldFiles) {
+	gone := h.find(was.String())
+	if gone.Target = ""; gone.Left.IsZero() {
+		gone.Left = time.Now()
+	}
+	for _, d := range arrived {
+		isRenamed := was.File.isKnown() && d.Images[0].File == was.File
+		if isRenamed || now.isSameRun && d.Target == was.Target {
+			h.supersede(was.String(), d.top())
+			return
+		}
+	}
+	if gone.By != "" {
+		return
+	}
+	gone.Doubtful = now.hasGap
+	for _, d := range arrived { // an image that came in the same shutdown may be a copy, even on another bus
+		takesItsPlace := d.Target == was.Target || gone.By == "" && before.find(d.top()) == nil
+		if !now.isSameRun && takesItsPlace && files.compare(was.layer, d.Images[0].layer) != unrelated {
+			gone.By = d.top()
+		}
+	}
 }
 
-// setAside returns the history as it will be if a boot that has passed the rule goes on.
-func (b boot) setAside(unmatched []lastDisk, spare []bootDisk) History {
-	h := b.History
-	if spare = slices.DeleteFunc(slices.Clone(spare), func(d bootDisk) bool { return !d.keepsWrites }); len(spare) == 0 {
+// noteCopies has a new disk supersede a detached one of which it is a copy.
+func (h History) noteCopies(d lastDisk, files oldFiles) {
+	detached := slices.DeleteFunc(slices.Clone(h.Images), func(k knownImage) bool { return !k.isDetached() })
+	slices.SortStableFunc(detached, func(a, b knownImage) int { return b.Left.Compare(a.Left) })
+	for _, k := range detached[:min(len(detached), maxCompared)] {
+		if files.compare(k.layer, d.Images[0].layer) == identical {
+			h.find(k.String()).By = d.top()
+		}
+	}
+}
+
+// trimmed drops the oldest images of a history that is too long, and first those that have been deleted.
+func (h History) trimmed(files oldFiles) History {
+	excess := len(h.Images) - maxHistory
+	if excess <= 0 {
 		return h
 	}
-	var candidates []layer
-	for _, path := range h.Aside {
-		candidates = append(candidates, layer{Name: path, Path: path, Plain: true})
+	needed := map[string]bool{}
+	for _, k := range h.Images {
+		needed[k.By] = true
 	}
-	for _, gone := range unmatched {
-		candidates = append(candidates, gone.Images[0].layer)
+	for _, mayGo := range []func(knownImage) bool{
+		func(k knownImage) bool { return !needed[k.String()] && files.isMissing(k.Path) },
+		func(k knownImage) bool { return k.isDetached() && !needed[k.String()] },
+		func(knownImage) bool { return true },
+	} {
+		h.Images = slices.DeleteFunc(h.Images, func(k knownImage) bool {
+			goes := excess > 0 && k.Target == "" && mayGo(k)
+			if goes {
+				excess--
+			}
+			return goes
+		})
 	}
-	h.Aside, h.AsideFor = nil, nil
-	for _, d := range b.disks {
-		for _, l := range d.layers {
-			h.AsideFor = append(h.AsideFor, l.String())
-		}
-	}
-	for _, old := range candidates {
-		if !slices.ContainsFunc(spare, func(d bootDisk) bool { return !b.User.areUnrelated(old, d.layers[0]) }) {
-			h.Aside = append(h.Aside, old.Path)
-		}
-	}
+	h.Whole = false
 	return h
 }
 
-// areUnrelated reports whether neither of two plain images can be a copy of the other: their samples
-// differ, and have no sector of data in common. It is false of any image that Ferry cannot read as its guest does.
-func (u User) areUnrelated(a, b layer) bool {
-	var images [2]*os.File
-	var sizes [2]int64
-	for i, l := range []layer{a, b} {
-		seen, err := u.sight(l.Path, 0)
-		if !l.Plain || err != nil || seen.node == [2]uint64{} {
-			return false
+// inherit adds what another host knew of the domain before this one's record began. It reports whether that was news.
+func (h *History) inherit(earlier History) bool {
+	var lacked []knownImage
+	isNews := false
+	for _, k := range earlier.Images {
+		if own := h.find(k.String()); own != nil {
+			if k.Written && !own.Written {
+				own.Written, own.Left, isNews = true, k.Left, true
+			}
+			continue
 		}
-		if images[i], err = u.open(l.Path); err != nil {
-			return false
+		if i := slices.IndexFunc(h.Images, func(top knownImage) bool { return top.Target == k.Target }); k.Target != "" && i >= 0 {
+			k.By = h.Images[i].String()
 		}
-		defer images[i].Close()
-		if sizes[i], err = images[i].Seek(0, io.SeekEnd); err != nil {
-			return false
+		if k.Target = ""; k.Left.IsZero() {
+			k.Left = time.Now()
 		}
+		lacked, isNews = append(lacked, k), true
 	}
-	const sectorSize = 512
-	var first, second bytes.Buffer
-	size, zeros := min(sizes[0], sizes[1]), make([]byte, sectorSize)
-	if disk.CopySample(&first, images[0], size) != nil || disk.CopySample(&second, images[1], size) != nil || bytes.Equal(first.Bytes(), second.Bytes()) {
+	h.Images, h.Whole = append(lacked, h.Images...), h.Whole && (earlier.Whole || !isNews)
+	return isNews
+}
+
+// Inherit takes the history from a packed Portable of the domain's former host, which a start by hand
+// does not bring along. It reports whether the record has changed.
+func (r Recorder) Inherit(domain Marker, packed []byte) (isNews bool) {
+	earlier, err := Unpack(packed)
+	if err != nil {
 		return false
 	}
-	for sector := range slices.Chunk(first.Bytes(), sectorSize) {
-		if bytes.Equal(sector, second.Next(sectorSize)) && !bytes.HasPrefix(zeros, sector) {
-			return false
+	_, err = r.update(domain.UUID, func(old *lastImages) (*lastImages, error) {
+		if isNews = old != nil && old.History.inherit(earlier.Origin.History); !isNews {
+			return nil, nil
 		}
-	}
-	return true
+		return old, nil
+	})
+	return isNews && err == nil // a full drive must not keep the definition from the ledger
 }

@@ -3,30 +3,22 @@ package libvirt
 import (
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
-
-	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // An identifier finds out which file each image of a run is, for lastImages.
 type identifier struct {
-	user   User
-	run    *run        // nil if QEMU has ended
-	known  []lastImage // from earlier in the run
-	shares func() disk.Shares
-	open   []sighting
+	oldFiles
+	run   *run        // nil if QEMU has ended
+	known []lastImage // from earlier in the run
+	open  []sighting
 }
 
 func newIdentifier(user User, earlier *lastImages) *identifier {
-	i := &identifier{user: user}
-	i.shares = sync.OnceValue(func() disk.Shares {
-		shares, _ := disk.ListShares() // without the list, a share that has stalled holds the record up
-		return shares
-	})
+	i := &identifier{oldFiles: oldFilesOf(user)}
 	for _, d := range earlier.Disks {
 		i.known = append(i.known, d.Images...)
 	}
@@ -74,7 +66,7 @@ func (i *identifier) identify(l layer) lastImage {
 // refresh believes QEMU's descriptors first, an earlier look at those next, and the path last.
 func (i *identifier) refresh(image lastImage) lastImage {
 	isStillOpen := image.File.isKnown() && slices.ContainsFunc(i.open, func(o sighting) bool { return o.id.is(image.File) })
-	if isStillOpen || image.Path == "" || i.shares().Stalls(image.Path) {
+	if isStillOpen || !i.answers(image.Path) {
 		return image
 	}
 	now, err := i.user.sight(image.Path, unix.AT_STATX_FORCE_SYNC)

@@ -39,6 +39,9 @@ type lastImages struct {
 
 	History History `json:"history,omitzero"`
 
+	// Excused means that the next boot may have any images, because another host has judged them or an operator has said --new-disk.
+	Excused bool `json:"excused,omitzero"`
+
 	// The daemon has Numbered the run's images from 1. Each up to Counted is in the History, or is none that the guest wrote.
 	Numbered uint `json:"numbered,omitzero"`
 	Counted  uint `json:"counted,omitzero"`
@@ -76,6 +79,8 @@ type lastDisk struct {
 	Images []lastImage `json:"images"` // from the top down
 }
 
+func (d lastDisk) top() string { return d.Images[0].String() }
+
 type lastImage struct {
 	layer
 	File fileID `json:"file,omitzero"`
@@ -109,6 +114,9 @@ func (r Recorder) load(id string) (last *lastImages, text []byte, err error) {
 	}
 	if err := cmp.Or(err, json.Unmarshal(text, &last)); err != nil {
 		return nil, text, fmt.Errorf("read %s: %w", r.path(id), err)
+	}
+	if last != nil && len(last.History.Images) == 0 {
+		last.History = historyOfRelease(last, text)
 	}
 	return last, text, nil
 }
@@ -185,19 +193,14 @@ func (r Recorder) edition(name string) (Edition, error) {
 }
 
 // remember adds a run's images to the History, with those to which its block jobs are copying.
-func (r Recorder) remember(now *lastImages, drives []libvirtxml.DomainDisk) {
-	var images []lastImage
-	for _, d := range now.Disks {
-		images = append(images, d.Images...)
-	}
+func (r Recorder) remember(now, old *lastImages, drives []libvirtxml.DomainDisk, files oldFiles) {
+	look := sight{disks: now.Disks, copies: map[string][]layer{}, ended: now.Ended, isSameRun: old.Run != ""}
 	seen := map[uint]bool{}
 	for _, drive := range drives {
 		layers, _ := r.Daemon.namedLayers(drive)
-		if m := drive.Mirror; m != nil {
+		if m := drive.Mirror; m != nil && drive.Target != nil {
 			targets, _ := r.Daemon.namedLayers(libvirtxml.DomainDisk{Source: m.Source, BackingStore: m.BackingStore})
-			for _, target := range targets {
-				layers, images = append(layers, target), append(images, lastImage{layer: target})
-			}
+			layers, look.copies[drive.Target.Dev] = append(layers, targets...), targets
 		}
 		for _, l := range layers {
 			seen[l.Index] = true
@@ -206,7 +209,10 @@ func (r Recorder) remember(now *lastImages, drives []libvirtxml.DomainDisk) {
 			seen[drive.Source.Index] = true // an empty drive has a number too
 		}
 	}
-	for now.History = now.History.with(images); seen[now.Counted+1]; {
+	for n := old.Numbered + 1; look.isSameRun && n <= now.Numbered; n++ {
+		look.hasGap = look.hasGap || !seen[n]
+	}
+	for now.History = now.History.with(look, files); seen[now.Counted+1]; {
 		now.Counted++
 	}
 }
@@ -319,7 +325,7 @@ func (r Recorder) note(domain Marker, final *Definition, amend func(*lastImages)
 			layers, _ := r.Daemon.namedLayers(drive)
 			return layers
 		})
-		if r.remember(now, drives); amend != nil {
+		if r.remember(now, old, drives, identifier.oldFiles); amend != nil {
 			amend(now)
 		}
 		return now, nil
@@ -392,7 +398,7 @@ func (r Recorder) Assume(domain Marker, user User, d *Definition) error {
 			return r.layersAtBoot(user, drive)
 		})
 		now := &lastImages{User: user, Disks: disks, Ended: time.Now(), History: cmp.Or(old, new(lastImages)).History}
-		r.remember(now, nil)
+		r.remember(now, new(lastImages), nil, oldFilesOf(user))
 		return now, nil
 	})
 	return err
@@ -415,7 +421,7 @@ func (r Recorder) Forget(id string, history History) (restore func() error, err 
 			}
 		}
 	}
-	empty, _ := json.Marshal(lastImages{Ended: time.Now(), History: history}) // of plain fields, so it cannot fail
+	empty, _ := json.Marshal(lastImages{Ended: time.Now(), History: history, Excused: true}) // of plain fields, so it cannot fail
 	dropped, err := replace(empty)
 	return func() error { _, err := replace(dropped); return err }, err
 }

@@ -72,6 +72,16 @@ func (d *recordedDomain) play(steps string) (refusal error) {
 			d.write(to, must.Get(os.ReadFile(filepath.Join(d.dir, from))), 0)
 		case "append":
 			d.write(rest, []byte(rand.Text()), 4096)
+		case "remove":
+			must.Do(d, os.Remove(filepath.Join(d.dir, rest)))
+		case "new-disk":
+			must.Get(d.Forget(recordedDB.UUID, d.History(recordedDB)))
+			refusal = d.play("virsh " + rest)
+		case "adopt-elsewhere":
+			saved := Portable{ShutOff: ShutOff{Origin: Origin{History: d.History(recordedDB)}}}
+			must.Do(d, os.Remove(d.path(recordedDB.UUID)))
+			refusal = d.play("virsh " + rest)
+			d.Inherit(recordedDB, saved.Pack())
 		case "link":
 			from, to, _ := strings.Cut(rest, " ")
 			must.Do(d, os.Symlink(from, filepath.Join(d.dir, to)))
@@ -163,9 +173,10 @@ func TestAnOldImageBootsOnNoOtherBus(t *testing.T) {
 	} {
 		b := boot{
 			lastImages: &lastImages{History: History{Whole: test.whole}, Disks: []lastDisk{{"vda", []lastImage{{layer: layer{Name: "copy"}}}}}},
+			old:        oldFilesOf(User{}),
 			disks:      []bootDisk{{"hda", []layer{{Name: "other"}}, test.keepsWrites}},
 		}
-		if _, _, err := b.check(); (err == nil) != test.boots {
+		if err := b.check(); (err == nil) != test.boots {
 			t.Errorf("%s: the rule says %v", name, err)
 		}
 	}

@@ -40,20 +40,26 @@ func (l layer) String() string {
 	return l.Name + " on " + l.Servers
 }
 
-// isAt reports whether two layers have the same name, and a server in common if they have any.
+// isAt reports whether two layers have the same name, and a server in common if both have any. An earlier release recorded none.
 func (l layer) isAt(other layer) bool {
 	theirs := strings.Fields(other.Servers)
 	isTheirs := func(server string) bool { return slices.Contains(theirs, server) }
-	return l.Name == other.Name && (l.Servers == other.Servers || slices.ContainsFunc(strings.Fields(l.Servers), isTheirs))
+	return l.Name == other.Name && (l.Servers == "" || other.Servers == "" || slices.ContainsFunc(strings.Fields(l.Servers), isTheirs))
+}
+
+// defaultPorts are those that libvirt fills in, and that an operator's XML may lack.
+var defaultPorts = map[string]string{
+	"nbd": "10809", "iscsi": "3260", "gluster": "24007", "sheepdog": "7000", "vxhs": "9999", "ssh": "22",
+	"http": "80", "https": "443", "ftp": "21", "ftps": "990", "tftp": "69",
 }
 
 func serversOf(source *libvirtxml.DomainDiskSourceNetwork) string {
 	var servers []string
 	for _, host := range source.Hosts {
-		servers = append(servers, cmp.Or(host.Socket, net.JoinHostPort(strings.ToLower(host.Name), host.Port)))
+		servers = append(servers, cmp.Or(host.Socket, net.JoinHostPort(strings.ToLower(host.Name), cmp.Or(host.Port, defaultPorts[source.Protocol]))))
 	}
-	if len(servers) == 0 && source.Config != nil {
-		return source.Config.File
+	if len(servers) == 0 {
+		return cmp.Or(cmp.Or(source.Config, new(libvirtxml.DomainDiskSourceNetworkConfig)).File, "default")
 	}
 	return strings.Join(slices.Sorted(slices.Values(servers)), " ")
 }

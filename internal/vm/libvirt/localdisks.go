@@ -39,7 +39,7 @@ type LocalFile struct {
 // RunningFiles lists the local files of a running domain: those that it writes, those that only its next boot
 // will write, and the read-only ones. If it is persistent and has a local disk, RunningFiles also returns
 // how the domain would be defined once it is shut off.
-func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []LocalFile, s *ShutOff, err error) {
+func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr, a Adoptions) (local []LocalFile, s *ShutOff, err error) {
 	d, err := c.Definition(domain)
 	if err != nil {
 		return nil, nil, err
@@ -69,7 +69,8 @@ func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []Local
 		return local, nil, err
 	}
 	persistent, err := c.DomainIsPersistent(domain)
-	if err := cmp.Or(err, c.checkNobodyElseUses(domain, files)); err != nil || persistent == 0 {
+	ended, errEnded := a.EndedTransients(c, func(Marker) bool { return false }) // one that has left is soon forgotten
+	if err := cmp.Or(err, errEnded, c.checkNobodyElseUses(domain, files, ended...)); err != nil || persistent == 0 {
 		return local, nil, err
 	}
 	described, err := c.describeDefinition(domain, agent, files)

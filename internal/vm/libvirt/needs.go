@@ -65,6 +65,9 @@ type Origin struct {
 	// History is Recorder.History, wherever the domain itself changes hosts.
 	History History `json:"history,omitzero"`
 
+	// EveryImage takes its place in the offer of an earlier release. See KnownImages.
+	EveryImage []string `json:"every_image,omitzero"`
+
 	// Images are the files of the next boot that the domain does not have open, and that are not copied.
 	// Aliases leads from each other name by which that boot opens a file to the file's path.
 	Images  []File            `json:"images,omitempty"`

@@ -89,10 +89,29 @@ func (c *Conn) usesOfOthers(but virt.UUID, more ...string) (uses []Use, unread, 
 	return uses, unread, err
 }
 
+// EndedTransients returns the last definition of each adopted domain that libvirt has forgotten, unless that hasLeft.
+func (a Adoptions) EndedTransients(c *Conn, hasLeft func(Marker) bool) (definitions []string, err error) {
+	for _, m := range a.All() {
+		text, err := a.Transient(m.UUID)
+		if err != nil {
+			return nil, err
+		} else if text == "" {
+			continue
+		}
+		switch _, err := c.DomainLookupByUUID(m.Domain().UUID); {
+		case virt.IsNotFound(err) && !hasLeft(m):
+			definitions = append(definitions, text)
+		case err != nil && !virt.IsNotFound(err):
+			return nil, cannotTell(m.Name, err)
+		}
+	}
+	return definitions, nil
+}
+
 // checkNobodyElseUses keeps a template from being taken from under its linked clones.
-func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
+func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File, more ...string) error {
 	writable, _ := divide(files)
-	uses, unread, err := c.usesOfOthers(domain.UUID)
+	uses, unread, err := c.usesOfOthers(domain.UUID, more...)
 	for _, ours := range writable {
 		if i := slices.IndexFunc(uses, func(u Use) bool { return guestfile.IsSame(u.Path, ours.Path) }); i >= 0 {
 			return fmt.Errorf("the domain %s uses %s too", uses[i].Name, ours.Path)

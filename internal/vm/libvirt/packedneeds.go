@@ -1,10 +1,7 @@
 package libvirt
 
 import (
-	"bytes"
-	"compress/gzip"
 	"encoding/json"
-	"io"
 	"regexp"
 )
 
@@ -37,12 +34,9 @@ func (n Needs) WithoutDefinitions() Needs {
 }
 
 func (n Needs) packed() []byte {
-	var packed bytes.Buffer
-	packer := gzip.NewWriter(&packed)
-	_ = json.NewEncoder(packer).Encode(n) // of plain fields, and a Buffer does not fail
-	_ = packer.Close()
+	packed := gzipJSON(n)
 	n = n.WithoutDefinitions()
-	n.Packed = packed.Bytes()
+	n.Packed = packed
 	text, _ := json.Marshal(n)
 	return text
 }
@@ -53,9 +47,6 @@ func DecodeNeeds(text []byte) (Needs, error) {
 	if err := json.Unmarshal(text, &sent); err != nil || sent.Packed == nil {
 		return sent, err
 	}
-	unpacker, err := gzip.NewReader(bytes.NewReader(sent.Packed))
-	if err == nil {
-		err = json.NewDecoder(io.LimitReader(unpacker, maxUnpackedNeeds)).Decode(&whole)
-	}
+	err := gunzipJSON(sent.Packed, maxUnpackedNeeds, &whole)
 	return whole, err
 }

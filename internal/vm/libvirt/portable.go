@@ -1,14 +1,10 @@
 package libvirt
 
 import (
-	"bytes"
 	"cmp"
-	"compress/gzip"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/fnv"
-	"io"
 	"maps"
 	"net/netip"
 	"os"
@@ -286,21 +282,11 @@ func (d Daemon) Version(domain Marker, a Adoptions, nvramPath string) uint64 {
 }
 
 // Pack encodes and compresses p. Equal values give equal bytes.
-func (p Portable) Pack() []byte {
-	var packed bytes.Buffer
-	packer := gzip.NewWriter(&packed)
-	_ = json.NewEncoder(packer).Encode(p) // of plain fields, and a buffer takes everything
-	_ = packer.Close()
-	return packed.Bytes()
-}
+func (p Portable) Pack() []byte { return gzipJSON(p) }
 
 // Unpack reads what Pack has written on another host.
 func Unpack(packed []byte) (p Portable, err error) {
-	text, err := gzip.NewReader(bytes.NewReader(packed))
-	if err == nil {
-		err = json.NewDecoder(io.LimitReader(text, maxUnpackedBytes)).Decode(&p)
-	}
-	if err != nil {
+	if err := gunzipJSON(packed, maxUnpackedBytes, &p); err != nil {
 		return p, fmt.Errorf("read the domain's saved definition: %w", err)
 	}
 	return p, nil

@@ -33,18 +33,36 @@ func (r Recorder) SaveImages(domain Marker, p Portable) *SavedImages {
 	return &SavedImages{last.Disks, last.Ended, last.Doubt}
 }
 
-// CheckStartBySaved is CheckStartElsewhere on the host of the start, whose QEMU runs as user. It passes any
-// start if the guest may have gone on to images that p lacks, since only an operator can then find the latest.
+// CheckStartBySaved is CheckStartElsewhere on the host of the start, whose QEMU runs as user. If the guest may
+// have gone on to images that p lacks, only an operator can find the latest, and it refuses only those that cannot be.
 func (r Recorder) CheckStartBySaved(user User, p Portable, definition string) error {
 	isCurrent := p.Gap == ""
 	if p.Log.Mark != "" {
 		mark, _ := user.lastMark(p.Log.Path) // a restart deletes the log
 		isCurrent = mark == p.Log.Mark
 	}
-	if p.Images == nil || !isCurrent {
+	if p.Images == nil {
 		return nil
 	}
 	last := &lastImages{User: user, Disks: p.Images.Disks, Ended: cmp.Or(p.Images.Ended, time.Now()), Doubt: p.Images.Doubt, History: p.Origin.History}
-	_, err := r.judge(last, definition, true)
+	if isCurrent {
+		return r.judge(last, definition, true)
+	}
+	b, err := r.bootOf(last, definition)
+	for _, d := range b.disks {
+		if b.isLeftUnwritten(d) {
+			err = cmp.Or(err, b.checkNotSuperseded(d))
+		}
+	}
 	return err
+}
+
+// isLeftUnwritten reports whether nothing has written a disk's image since the guest left it, so that no commit or copy has returned to it.
+func (b boot) isLeftUnwritten(d bootDisk) bool {
+	depth, old := b.uppermostKnown(d)
+	if old == nil || old.Left.IsZero() {
+		return false
+	}
+	now, err := b.sight(d.layers[depth].Path)
+	return err == nil && now.modified != 0 && max(now.modified, now.id.Born) <= old.Left.UnixNano()
 }

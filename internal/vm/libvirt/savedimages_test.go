@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -14,6 +15,7 @@ func TestAStartOnAnotherHostKeepsToTheRuleForBoots(t *testing.T) {
 	for _, test := range []struct {
 		name, offered             string
 		replaces, isLocal, hasGap bool
+		isWritten                 bool
 		byOwner, bySaved          bool // whether it starts
 	}{
 		{name: "the last image", offered: "b", byOwner: true, bySaved: true},
@@ -21,7 +23,8 @@ func TestAStartOnAnotherHostKeepsToTheRuleForBoots(t *testing.T) {
 		{name: "an image that it never had", offered: "c", byOwner: true, bySaved: true},
 		{name: "another file at the last image's path", offered: "b", replaces: true},
 		{name: "a spare of a local disk", offered: "b", replaces: true, isLocal: true, bySaved: true},
-		{name: "a copy that may be outdated", offered: "a", hasGap: true, bySaved: true},
+		{name: "an earlier image, by a copy that may be outdated", offered: "a", hasGap: true},
+		{name: "an earlier image to which the guest may have returned", offered: "a", hasGap: true, isWritten: true, bySaved: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			d := newRecordedDomain(t)
@@ -37,6 +40,9 @@ func TestAStartOnAnotherHostKeepsToTheRuleForBoots(t *testing.T) {
 			p.Origin.History, p.Images = d.History(recordedDB), d.SaveImages(recordedDB, p)
 			if test.replaces {
 				must.Do(t, os.Rename(filepath.Join(d.dir, "spare"), last))
+			}
+			if later := time.Now().Add(time.Second); test.isWritten {
+				must.Do(t, os.Chtimes(filepath.Join(d.dir, test.offered), later, later))
 			}
 			disks := must.Get(DisksIn(d.definition("vda=" + test.offered)))
 			if err := d.CheckStartElsewhere(recordedDB, disks); (err == nil) != test.byOwner {

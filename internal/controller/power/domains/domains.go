@@ -139,9 +139,12 @@ func (m *Manager) saveDefinition(ctx context.Context, vm fleet.VM) (*agentv1.Def
 func (m *Manager) askAndSave(ctx context.Context, vm fleet.VM, request *agentv1.ShowDefinitionRequest) (*agentv1.ShowDefinitionResponse, error) {
 	incarnation, agent := m.Fleet.Incarnation(), m.Fleet.AgentOf(vm.Host)
 	request.Vm, request.Term = vm.Name, m.Fleet.Term()
+	stored, errStored := m.storedDefinition(ctx, vm)
+	if stored.GetHost() != vm.Host {
+		request.Predecessor = stored.GetPacked()
+	}
 	shown, err := agent.ShowDefinition(ctx, connect.NewRequest(request))
 	if err == nil && shown.Msg.Definition == nil && !m.Fleet.History.Recovery().Recovering() {
-		stored, errStored := m.storedDefinition(ctx, vm)
 		if errStored != nil {
 			return nil, errStored
 		}
@@ -156,7 +159,9 @@ func (m *Manager) askAndSave(ctx context.Context, vm fleet.VM, request *agentv1.
 	}
 	if definition := shown.Msg.Definition; definition != nil {
 		definition.Host, definition.Heirs = vm.Host, nil
-		err = m.storeDefinition(ctx, vm, definition, request.Term.GetRequest())
+		if err = errStored; err == nil { // or else it would replace a history that its host has not had
+			err = m.storeDefinition(ctx, vm, definition, request.Term.GetRequest())
+		}
 	} else if shown.Msg.Undefined {
 		err = m.noteUndefined(ctx, vm, request.Term.GetRequest())
 	}

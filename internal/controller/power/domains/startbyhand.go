@@ -61,7 +61,7 @@ func (m *Manager) clearWayFor(ctx context.Context, host string, start *agentv1.S
 	return err
 }
 
-// savedWithLatestImages returns the ledger's copy of a domain's definition, unless the domain may have
+// savedWithLatestImages returns the ledger's copy of a domain's definition, which says so if the domain may have
 // switched images since. Only an operator can then find the latest, and a start by hand is the way on.
 func (m *Manager) savedWithLatestImages(ctx context.Context, vm fleet.VM) (packed []byte, err error) {
 	stored, err := m.storedDefinition(ctx, vm)
@@ -69,8 +69,11 @@ func (m *Manager) savedWithLatestImages(ctx context.Context, vm fleet.VM) (packe
 		return nil, err
 	}
 	saved, _ := libvirt.Unpack(stored.Packed) // the start's host refuses one that cannot be read
-	if _, lacksSwitch, err := m.compareWithIntents(ctx, vm, saved); lacksSwitch || err != nil {
+	if _, lacksSwitch, err := m.compareWithIntents(ctx, vm, saved); err != nil {
 		return nil, err
+	} else if lacksSwitch {
+		saved.Gap, saved.Log = "the domain may have switched images", libvirt.ImageLog{}
+		return saved.Pack(), nil
 	}
 	return stored.Packed, nil
 }

@@ -50,7 +50,7 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 		if d.Markers.IsAdmitting(d.UUID) {
 			return nil // its keeper has emptied the record
 		}
-		_, err := d.recorder().Forget(d.UUID, libvirt.History{})
+		_, err := d.recorder().Forget(d.UUID, libvirt.History{Images: d.recorder().History(d.marker()).Images})
 		return err
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)

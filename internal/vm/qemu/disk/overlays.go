@@ -20,6 +20,9 @@ const (
 	// overlaySearchTime bounds a search that a caller waits for, well within StallLimit. It is a guess at some 100,000 cached files.
 	overlaySearchTime = 3 * time.Second
 
+	// newFilesSearchTime is for the files that a list lacks. It opens no other, and is a guess at a million names.
+	newFilesSearchTime = 4 * time.Second
+
 	// A list of overlays is made again once it is overlayListRenewal old, and is not believed once it is
 	// overlayListLifetime old. These are guesses: one list should last from a dry run to the end of its drain.
 	overlayListRenewal, overlayListLifetime = 5 * time.Minute, time.Hour
@@ -30,14 +33,15 @@ var errStillSearching = errors.New("the search of guest-dirs for its linked clon
 // An OverlayFinder finds the linked clones that no VM names. Every call must give it the same directories.
 type OverlayFinder struct {
 	mu       sync.Mutex
-	listing  *errand  // the latest
-	overlays []string // in and under the directories, by the last listing that reached them all
+	listing  *errand         // the latest
+	files    map[string]bool // whether each is an overlay, by the last listing that reached all the directories
 	listedAt time.Time
 }
 
 // Find returns a qcow2 image that needs base as its backing file, or "". It looks beside base, and
 // then in and under each of dirs. It fails if a share there has stalled. If there are more files than
 // overlaySearchTime allows, it goes by a list that is made in the background, and fails until that is whole.
+// It still reads each file that the list lacks.
 //
 // It passes over an overlay that is older than base's last write. Such an overlay is of no use any
 // more, like the one that a block commit leaves behind.
@@ -68,9 +72,7 @@ func (f *OverlayFinder) findBy(giveUpAt time.Time, s Shares, dirs guestfile.Dirs
 		return isLate || finds(path)
 	})
 	if isLate && err == nil {
-		var listed []string
-		listed, err = f.list(s, dirs)
-		_ = slices.ContainsFunc(listed, finds)
+		err = f.searchByList(s, dirs, finds)
 	}
 	if overlay != "" {
 		return overlay, nil
@@ -78,8 +80,26 @@ func (f *OverlayFinder) findBy(giveUpAt time.Time, s Shares, dirs guestfile.Dirs
 	return "", err
 }
 
+// searchByList goes by the list alone if the directories have too many names to read in time. It would otherwise refuse for good.
+func (f *OverlayFinder) searchByList(s Shares, dirs guestfile.Dirs, finds func(path string) bool) error {
+	listed, err := f.list(s, dirs)
+	if err != nil {
+		return err
+	}
+	giveUpAt := time.Now().Add(newFilesSearchTime)
+	for path, isOverlay := range listed {
+		if isOverlay && finds(path) {
+			return nil
+		}
+	}
+	return s.walk(dirs, func(path string) bool {
+		_, isListed := listed[path]
+		return !isListed && finds(path) || time.Now().After(giveUpAt)
+	})
+}
+
 // list waits for no storage.
-func (f *OverlayFinder) list(s Shares, dirs guestfile.Dirs) ([]string, error) {
+func (f *OverlayFinder) list(s Shares, dirs guestfile.Dirs) (map[string]bool, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.listedAt) > overlayListRenewal && (f.listing == nil || f.listing.hasEnded()) {
@@ -88,33 +108,31 @@ func (f *OverlayFinder) list(s Shares, dirs guestfile.Dirs) ([]string, error) {
 	if time.Since(f.listedAt) > overlayListLifetime {
 		return nil, errStillSearching
 	}
-	return f.overlays, nil
+	return f.files, nil
 }
 
 func (f *OverlayFinder) listAgain(s Shares, dirs guestfile.Dirs) error {
-	var overlays []string
+	files := map[string]bool{}
 	if err := s.walk(dirs, func(path string) bool {
-		if backingPath(path) != "" {
-			overlays = append(overlays, path)
-		}
+		files[path] = backingPath(path) != ""
 		return false
 	}); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.overlays, f.listedAt = overlays, time.Now()
+	f.files, f.listedAt = files, time.Now()
 	return nil
 }
 
-// walk visits the files in and under dirs until isLast says so, and names a stalled share that it has
+// walk visits the files in and under dirs until isLast says so, and names a directory that it has
 // had to pass over. Shares come last, being slow. It passes over what root may not read.
-func (s Shares) walk(dirs guestfile.Dirs, isLast func(path string) bool) (stalled error) {
+func (s Shares) walk(dirs guestfile.Dirs, isLast func(path string) bool) (unread error) {
 	stalls := func(dir string) bool {
 		if !s.Stalls(dir) {
 			return false
 		}
-		stalled = fmt.Errorf("%s may hold a linked clone of it, and does not answer; repair that share", dir)
+		unread = fmt.Errorf("%s may hold a linked clone of it, and does not answer; repair that share", dir)
 		return true
 	}
 	var local, shared []string
@@ -133,7 +151,9 @@ func (s Shares) walk(dirs guestfile.Dirs, isLast func(path string) bool) (stalle
 			switch {
 			case isOver:
 				return fs.SkipAll
+			case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission), errors.Is(err, unix.ENOTDIR):
 			case err != nil:
+				unread = fmt.Errorf("a directory that may hold a linked clone of it cannot be read; repair or unmount that: %w", err)
 			case entry.IsDir() && s[path] != nil && stalls(path):
 				return fs.SkipDir
 			case mayBeOverlay(entry):
@@ -142,7 +162,7 @@ func (s Shares) walk(dirs guestfile.Dirs, isLast func(path string) bool) (stalle
 			return nil
 		})
 	}
-	return stalled
+	return unread
 }
 
 func mayBeOverlay(entry fs.DirEntry) bool {

@@ -63,3 +63,29 @@ func TestASearchForOverlaysThatTakesLongGoesOn(t *testing.T) {
 		finder.listedAt = finder.listedAt.Add(-2 * overlayListLifetime)
 	}
 }
+
+// Bug 2114.
+func TestAListOfOverlaysHidesNoNewerOne(t *testing.T) {
+	base, overlay, dirs := baseWithDistantOverlay(t)
+	header := must.Get(os.ReadFile(overlay))
+	must.Do(t, os.Rename(overlay, overlay+".other"))
+	must.Do(t, os.Truncate(overlay+".other", 0))
+	var finder OverlayFinder
+	must.Do(t, finder.listAgain(nil, dirs))
+	must.Do(t, os.WriteFile(overlay, header, 0o600))
+	if found, err := finder.findBy(time.Time{}, nil, dirs, base); found != overlay || err != nil {
+		t.Errorf("the search gives %q, %v", found, err)
+	}
+}
+
+// Bug 2114. A link to itself stands for a share that answers with errors.
+func TestADirectoryThatCannotBeReadMayHoldAnOverlay(t *testing.T) {
+	base, _, _ := baseWithDistantOverlay(t)
+	broken := filepath.Join(t.TempDir(), "broken")
+	must.Do(t, os.Symlink(broken, broken))
+	for dir, fails := range map[string]bool{broken: true, broken + ".missing": false} {
+		if found, err := new(OverlayFinder).Find(nil, guestfile.Dirs{dir}, base); found != "" || (err != nil) != fails {
+			t.Errorf("the search of %s gives %q, %v", dir, found, err)
+		}
+	}
+}
