@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,7 +71,11 @@ func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.I
 	return connect.NewResponse(&agentv1.InspectDiskResponse{}), nil
 }
 
-func (listAgent) Probe(context.Context, *connect.Request[agentv1.ProbeRequest]) (*connect.Response[agentv1.ProbeResponse], error) {
+func (a listAgent) Probe(_ context.Context, req *connect.Request[agentv1.ProbeRequest]) (*connect.Response[agentv1.ProbeResponse], error) {
+	if probe, set := a.rig.onProbe.Load(a.host); set {
+		answers, err := probe.(func() (bool, error))()
+		return connect.NewResponse(&agentv1.ProbeResponse{Answered: slices.Repeat([]bool{answers}, len(req.Msg.Addrs))}), err
+	}
 	return nil, connect.NewError(connect.CodeUnimplemented, nil) // the rig has no network
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -29,10 +30,10 @@ func (c *Controller) findLiveKernel(ctx context.Context, silent []inventory.Host
 		}
 		own.Go(func() { answered, err = c.Probes(ctx, addrs) })
 	}
-	alive, witness = c.confirmed.FindLiveKernel(ctx, silent)
+	alive, witness, errHosts := c.confirmed.FindLiveKernel(ctx, silent)
 	own.Wait()
 	if i := slices.Index(answered, true); i >= 0 {
 		return silent[i], c.self.Name, nil
 	}
-	return alive, witness, err
+	return alive, witness, cmp.Or(err, errHosts)
 }

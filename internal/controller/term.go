@@ -81,7 +81,7 @@ func (c *Controller) lead(ctx context.Context) {
 		return
 	}
 
-	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepRolling, t.Domains.KeepDefinitions, t.keepTellingOfSchedules, t.fencer.Run} {
+	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepLiftingClosures, t.KeepRolling, t.Domains.KeepDefinitions, t.keepTellingOfSchedules, t.fencer.Run} {
 		background.Go(run)
 	}
 	background.Go(func() { t.KeepRetractingFalseDowns(ctx) })

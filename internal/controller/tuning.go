@@ -34,6 +34,11 @@ const (
 	connectTries   = 32
 	connectTimeout = 250 * time.Millisecond
 
+	// inboundMovesTimeout is how long a fence waits for the moves to a silent host to abort. It outlasts
+	// limits.StalledPass. watchCutInterval is how often a fence looks whether that host has returned.
+	inboundMovesTimeout = 45 * time.Second
+	watchCutInterval    = 50 * time.Millisecond
+
 	// maxParallelProbes bounds the hosts that are called at a time to find that out. It
 	// is a guess, and about what the leader polls in half a second.
 	maxParallelProbes = 256

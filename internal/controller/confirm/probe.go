@@ -63,14 +63,18 @@ func pickProbers(hosts, silent []inventory.Host) []inventory.Host {
 	return pickHosts(hosts, silent, func(*inventory.Host) bool { return true })
 }
 
-func pickHosts(hosts, silent []inventory.Host, suits func(*inventory.Host) bool) (picked []inventory.Host) {
+func pickHosts(hosts, silent []inventory.Host, suits func(*inventory.Host) bool) []inventory.Host {
+	return pickByRack(hosts, silent, func(h *inventory.Host) bool { return h.Report.Answered() && suits(h) })
+}
+
+func pickByRack(hosts, silent []inventory.Host, suits func(*inventory.Host) bool) (picked []inventory.Host) {
 	wanted, served, others := map[string]bool{}, map[string]bool{}, 0
 	for _, h := range silent {
 		wanted[h.Rack] = true
 	}
 	for i := range hosts {
 		h := &hosts[i]
-		if !h.Report.Answered() || !suits(h) || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
+		if !suits(h) || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
 			continue
 		}
 		if !wanted[h.Rack] {

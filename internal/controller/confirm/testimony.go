@@ -11,8 +11,8 @@ import (
 	"github.com/tallowmere/ferry/internal/network/liveness"
 )
 
-// A Testimony is what other hosts say of a silent one. Unlike FindLiveKernel's answer, it tells a
-// host that is out of reach from one that nobody could probe.
+// A Testimony is what other hosts say of a silent one. Unlike FindLiveKernel's answer, it shows
+// whether their probes get through to anybody.
 type Testimony struct {
 	ReachedBy     string        // a host that its kernel has answered
 	OutOfReachFor time.Duration // by Watch's probes

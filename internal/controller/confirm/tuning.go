@@ -24,6 +24,9 @@ const (
 	// probeTimeout gives a probing host a second for the call itself.
 	probeTimeout = liveness.Window + time.Second
 
+	// probeRounds is how often a fence's probe is tried before the fence is refused. It is a guess.
+	probeRounds = 3
+
 	// maxProbed is how many silent hosts one check probes: 25 racks, and 16,000 sockets on each prober.
 	maxProbed = 1000
 

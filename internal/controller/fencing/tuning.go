@@ -6,6 +6,9 @@ import "time"
 // process of about 30 MB. It is a guess that covers most of a rack.
 const RunsAtOnce = 32
 
+// LandsWithin is for how long the power may yet go after a fence agent has failed, or has lost its controller.
+const LandsWithin = actionTimeout
+
 const (
 	// actionTimeout ends an agent that hangs. With their default timeouts, the standard agents give up
 	// on a switch within about a minute.

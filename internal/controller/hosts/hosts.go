@@ -39,13 +39,16 @@ type Registry struct {
 	*leader.Term
 	proof      *proof.Prover
 	addressing sync.Mutex // held while a host's address is changed, or put back
+	cuts       cuts
 
 	// BeforeRemoval are called in turn before a host is removed, and each may refuse that.
 	BeforeRemoval []func(ctx context.Context, host string) error
 }
 
 // New returns the Registry of a term.
-func New(t *leader.Term, prover *proof.Prover) *Registry { return &Registry{Term: t, proof: prover} }
+func New(t *leader.Term, prover *proof.Prover) *Registry {
+	return &Registry{Term: t, proof: prover, cuts: cuts{running: map[string]int{}, mayLandUntil: map[string]time.Time{}}}
+}
 
 // ListHosts lists hosts by rack and name. A page's token has the name and the rack of the last host before it.
 func (r *Registry) ListHosts(_ context.Context, req *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
@@ -170,7 +173,6 @@ func (r *Registry) checkMayFence(ctx context.Context, req *ferryv1.MarkHostsRequ
 
 // MarkHosts cordons hosts or declares them down, or takes either back.
 func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest) (*ferryv1.MarkHostsResponse, error) {
-	owner := daemon.Caller(ctx).Name
 	if len(req.Targets) == 0 || slices.Contains(req.Targets, "") {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the hosts or racks to mark")
 	}
@@ -186,15 +188,20 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 			return nil, err
 		}
 	}
+	return r.mark(ctx, hosts, req)
+}
+
+// mark is MarkHosts after its checks.
+func (r *Registry) mark(ctx context.Context, hosts []inventory.Host, req *ferryv1.MarkHostsRequest) (*ferryv1.MarkHostsResponse, error) {
 	if err := r.recordForgottenHosts(ctx, hosts); err != nil {
 		return nil, err
 	}
-	if req.Fenced {
-		if err := r.recordFence(ctx, inventory.Names(hosts)); err != nil {
+	if req.GetDown() {
+		if err := r.recordFences(ctx, inventory.Names(hosts), req.Fenced); err != nil {
 			return nil, err
 		}
 	}
-	now := time.Now().UTC()
+	owner, now := daemon.Caller(ctx).Name, time.Now().UTC()
 	mark := func(h *fleet.Host, cordons *fleet.RackCordons) {
 		for _, place := range fleet.Parts(req.Targets...) {
 			switch {
@@ -207,6 +214,9 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 		}
 		if req.Down != nil {
 			h.Down = *req.Down
+		}
+		if req.Fenced {
+			liftClosure(h)
 		}
 	}
 	if err := r.Ledger.UpdateHolds(ctx, inventory.Names(hosts), mark); err != nil {

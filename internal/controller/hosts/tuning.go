@@ -7,6 +7,9 @@ const (
 	// what their agents last said. It is as often as any agent is asked.
 	retractDownInterval = time.Second
 
+	// liftClosuresInterval is how often the hosts are searched for a fence's cordon that has had its time. It is a guess.
+	liftClosuresInterval = 5 * time.Second
+
 	// maxRackBytes is the longest name of a third party's rack. The store allows other hosts as much.
 	maxRackBytes = 64
 

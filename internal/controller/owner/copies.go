@@ -15,6 +15,13 @@ import (
 // CheckNoCopyRuns fails unless the VM is known not to run. A silent host may only be cut off, so if
 // the VM was running there, the operator must have fenced the host.
 func (r *Registrar) CheckNoCopyRuns(ctx context.Context, vm inventory.VM, goal lifecycle.Goal) error {
+	if err := r.checkHolders(ctx, vm, goal); err != nil || !goal.Fenced || !goal.Boots() {
+		return err
+	}
+	return r.proof.CheckFenceStillCovers(ctx, vm.VM)
+}
+
+func (r *Registrar) checkHolders(ctx context.Context, vm inventory.VM, goal lifecycle.Goal) error {
 	if vm.State == ferryv1.InDoubt && goal.Discards {
 		return r.checkDestinationGone(ctx, vm, goal.Fenced)
 	} else if vm.State == ferryv1.InDoubt {

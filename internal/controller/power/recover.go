@@ -1,6 +1,7 @@
 package power
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -112,7 +113,7 @@ func (d *Driver) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool
 		return nil, err
 	}
 	if fenced {
-		if err := d.owner.CheckNoOtherHostHolds(vm, true); err != nil {
+		if err := cmp.Or(d.owner.CheckNoOtherHostHolds(vm, true), d.proof.CheckFenceStillCovers(ctx, vm)); err != nil {
 			return nil, err
 		}
 	} else if vm.Move.UnderWay() && vm.Incarnation != d.Fleet.Incarnation() {

@@ -116,6 +116,7 @@ func (c *Checker) CheckNow(ctx context.Context, place string) (*ferryv1.CheckPow
 	if len(open) > 0 {
 		blockers = append(blockers, c.openBlocker(place, open[0]))
 	}
+	blockers = append(blockers, closureBlockers(place, slices.Concat(hosts, hostsNow))...)
 	if !slices.Equal(inventory.Names(hosts), inventory.Names(hostsNow)) {
 		blockers = append(blockers, &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: "the hosts of " + place + " changed during the check", Cure: "check again"})
 	}
@@ -153,6 +154,16 @@ func unregisteredBlockers(hosts []inventory.Host) (blockers []*ferryv1.Blocker) 
 		}
 	}
 	return blockers
+}
+
+// closureBlockers names the first host that only a fence keeps closed.
+func closureBlockers(place string, all []inventory.Host) []*ferryv1.Blocker {
+	for _, h := range all {
+		if hosts.ReopensByItself(h.Host) {
+			return []*ferryv1.Blocker{{Kind: ferryv1.BlockedByHost, Subject: h.Name, Reason: h.Name + " is closed only for a fence, and may soon get a VM", Cure: "ferry drain " + place}}
+		}
+	}
+	return nil
 }
 
 // blamesReturn reports whether the blocker is of a host whose record awaits a return. A maintenance

@@ -2,12 +2,14 @@ package proof
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file checks an operator's word that a host is powered off. With a fence agent, the word needs
@@ -43,55 +45,97 @@ func (p *Prover) CheckSilent(ctx context.Context, names ...string) error {
 // CheckFenceOf is for --fenced on a command that names VMs or groups. The flag then speaks of each host
 // that may be running one of them, and is silent or declared down.
 func (p *Prover) CheckFenceOf(ctx context.Context, names ...string) error {
-	return p.checkFence(ctx, names, "")
+	return p.checkFence(ctx, p.scopeOf(names, ""))
 }
 
 // CheckFenceOfRecovery is CheckFenceOf for a flag that also speaks of the destination of the VM's open move.
 func (p *Prover) CheckFenceOfRecovery(ctx context.Context, name string) error {
 	if vm, _ := p.Fleet.VM(name); vm.Move.UnderWay() {
-		return p.checkFence(ctx, []string{name}, vm.Move.To)
+		return p.checkFence(ctx, p.scopeOf([]string{name}, vm.Move.To))
 	}
 	return p.CheckFenceOf(ctx, name)
 }
 
-func (p *Prover) checkFence(ctx context.Context, names []string, destination string) error {
-	held := map[string][]string{} // by host
-	mayRunAnywhere := false
+// CheckFenceStillCovers is for the step that relies on CheckFenceOf, and comes after that step has looked at the
+// hosts. It probes any of the VM's hosts that has fallen silent since.
+func (p *Prover) CheckFenceStillCovers(ctx context.Context, vm fleet.VM) error {
+	scope := fenceScope{held: map[string][]string{}}
+	p.addToScope(&scope, vm)
+	return p.checkSilences(ctx, scope, &p.provenSilences)
+}
+
+// A fenceScope says which hosts --fenced speaks of.
+type fenceScope struct {
+	held           map[string][]string // the VMs, by host
+	mayRunAnywhere bool
+	destination    string // of a move that is to be given up
+}
+
+func (p *Prover) scopeOf(names []string, destination string) fenceScope {
+	scope := fenceScope{held: map[string][]string{}, destination: destination}
 	for _, name := range names {
 		vms, _ := p.Fleet.Lookup.VMsNamed([]string{name})          // the command itself reports a name that it cannot use
 		if vm, known := p.Fleet.VM(name); known && len(vms) == 0 { // a group has the name too, and some calls name only VMs
 			vms = append(vms, vm)
 		}
 		for _, vm := range vms {
-			_, mayAlsoRun := p.Fleet.Vouching.MayAlsoRun(vm)
-			mayRunAnywhere = mayRunAnywhere || mayAlsoRun
-			for _, host := range inventory.Holders(vm) {
-				held[host] = append(held[host], vm.Name)
-			}
+			p.addToScope(&scope, vm)
 		}
 	}
-	p.Fleet.Poller.Ask(ctx, slices.Sorted(maps.Keys(held))...)
-	for probed := map[string]bool{}; ; { // probes take seconds, in which another host may fall silent
+	return scope
+}
+
+func (p *Prover) addToScope(scope *fenceScope, vm fleet.VM) {
+	_, mayAlsoRun := p.Fleet.Vouching.MayAlsoRun(vm)
+	scope.mayRunAnywhere = scope.mayRunAnywhere || mayAlsoRun
+	for _, host := range inventory.Holders(vm) {
+		scope.held[host] = append(scope.held[host], vm.Name)
+	}
+}
+
+// checkFence relies on no earlier command's proof.
+func (p *Prover) checkFence(ctx context.Context, scope fenceScope) error {
+	p.Fleet.Poller.Ask(ctx, slices.Sorted(maps.Keys(scope.held))...)
+	return p.checkSilences(ctx, scope, new(silences))
+}
+
+// silences has, by host, the beginning of the silence in which it was found to have no power. It is safe for concurrent use.
+type silences struct{ sync.Map }
+
+func (s *silences) add(h inventory.Host) { s.Store(h.Name, h.Report.Failing) }
+
+func (s *silences) has(h inventory.Host) bool {
+	since, found := s.Load(h.Name)
+	return found && since.(time.Time).Equal(h.Report.Failing)
+}
+
+// checkSilences probes the scope's silent hosts, but for those whose silence is proven already.
+func (p *Prover) checkSilences(ctx context.Context, scope fenceScope, proven *silences) error {
+	for { // probes take seconds, in which another host may fall silent
 		var silent []inventory.Host
 		for _, h := range p.Fleet.HostsWhere(func(h *inventory.Host) bool {
-			return h.HasAgent() && (held[h.Name] != nil || mayRunAnywhere && !h.Vouched)
+			return h.HasAgent() && (scope.held[h.Name] != nil || scope.mayRunAnywhere && !h.Vouched)
 		}) {
-			hasCopy := slices.ContainsFunc(held[h.Name], func(vm string) bool { return h.Report.CopyOf(vm) != nil })
 			if !h.Report.Answered() {
-				if !probed[h.Name] {
-					silent, probed[h.Name] = append(silent, h), true
+				if !proven.has(h) {
+					silent = append(silent, h)
 				}
 				continue
 			}
 			// If one of these missed its next poll, the command would take it for powered off.
-			if hasCopy && h.Name == destination {
-				return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, names[0])
-			} else if h.Down && (hasCopy || mayRunAnywhere && !h.Vouched) {
+			held := slices.IndexFunc(scope.held[h.Name], func(vm string) bool { return h.Report.CopyOf(vm) != nil })
+			if held >= 0 && h.Name == scope.destination {
+				return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between the move's hosts and the store, and the move finishes by itself", h.Name, scope.held[h.Name][held])
+			} else if h.Down && (held >= 0 || scope.mayRunAnywhere && !h.Vouched) {
 				return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off; or ferry host up %[1]s", h.Name)
 			}
 		}
 		if err := p.checkHostsHaveNoPower(ctx, silent); err != nil || len(silent) == 0 {
 			return err
+		}
+		for _, h := range silent {
+			proven.add(h)
+			p.provenSilences.add(h)
 		}
 	}
 }
@@ -103,8 +147,8 @@ func (p *Prover) CheckNoKernelAnswers(ctx context.Context, hosts ...inventory.Ho
 		return outcome.Refusef(`%s is not powered off: its kernel answers %s at %s, so its VMs may still be running
   try: start the agent of %[1]s, which takes its VMs over; or power %[1]s off, and repeat this command
   If another machine has taken that address, disconnect that machine first.`, alive.Name, witness, alive.Addr)
-	case err != nil:
-		return fmt.Errorf("check that the fenced hosts are powered off: %w", err)
+	case err != nil && ctx.Err() == nil:
+		return outcome.Refusef("Ferry cannot tell whether %s is powered off: %v\n  try: repeat this command; if one host's probes keep failing, run ferry doctor there", hosts[0].Name, err)
 	}
 	return ctx.Err()
 }

@@ -36,7 +36,8 @@ type Prover struct {
 	// FenceAgent reads hosts' power switches. It is nil if the operator has named none.
 	FenceAgent fencing.Switches
 
-	savingVouched sync.Mutex
+	savingVouched  sync.Mutex
+	provenSilences silences
 }
 
 // CheckLedgerIsWhole fails if the store may have forgotten a VM. Call it before taking a name, an

@@ -8,18 +8,14 @@
 package liveness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
-	"os"
-	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -44,58 +40,111 @@ func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr, tries int) 
 }
 
 // ProbePort is Probe for a caller that firewalls let through only to another port.
+//
+// This process may stand still at any point. So no deadline ends a try: each is made, however late, and
+// the kernel is asked for its outcome after the last wait.
 func ProbePort(ctx context.Context, from netip.Addr, addrs []netip.Addr, port uint16, tries int) ([]bool, error) {
-	window, cancel := context.WithTimeout(ctx, Window)
-	defer cancel()
-	heard := make([]atomic.Bool, len(addrs))
-	var dials errgroup.Group
-	for range tries {
+	p := probe{answered: make([]bool, len(addrs))}
+	defer p.close()
+	began := time.Now()
+	for try := 1; try <= tries; try++ {
 		for i, addr := range addrs {
-			if !heard[i].Load() {
-				dials.Go(func() error { return dial(window, from, netip.AddrPortFrom(addr, port), &heard[i]) })
+			if !p.answered[i] {
+				p.connect(from, target{i, netip.AddrPortFrom(addr, port)})
 			}
 		}
-		wait.For(window, Window/2/time.Duration(tries))
+		rest := time.Until(began.Add(Window / 2 * time.Duration(try) / time.Duration(tries)))
+		if try == tries {
+			rest = max(time.Until(began.Add(Window)), Window/4)
+		}
+		if wait.For(ctx, max(rest, 0)); ctx.Err() != nil {
+			break
+		}
+		p.collect()
 	}
-	<-window.Done()
-	err := dials.Wait()
-	answered := make([]bool, len(addrs))
-	for i := range heard {
-		answered[i] = heard[i].Load()
-	}
-	return answered, errors.Join(err, ctx.Err())
+	return p.answered, errors.Join(p.err, ctx.Err())
 }
 
-func dial(ctx context.Context, from netip.Addr, to netip.AddrPort, heard *atomic.Bool) error {
-	socket := -1 // a duplicate, since a dial that fails closes its own
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		errControl := raw.Control(func(fd uintptr) {
-			if socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0); err == nil {
-				err = unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_RECVERR, 1)
-			}
-		})
-		return errors.Join(errControl, err)
-	}}
-	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(from, 0), to)
+type target struct {
+	index int
+	addr  netip.AddrPort
+}
+
+// A probe has the connections that have yet to succeed or fail, and what the others have shown.
+type probe struct {
+	sockets  []unix.PollFd
+	targets  []target // of the sockets
+	answered []bool
+	err      error // the first
+}
+
+func (p *probe) connect(from netip.Addr, to target) {
+	if !from.Is4() || !to.addr.Addr().Is4() {
+		p.note(to, -1, unix.EAFNOSUPPORT)
+		return
+	}
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err == nil {
+		err = cmp.Or(unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_RECVERR, 1), unix.Bind(socket, &unix.SockaddrInet4{Addr: from.As4()}))
+	}
+	if err == nil {
+		err = unix.Connect(socket, &unix.SockaddrInet4{Addr: to.addr.Addr().As4(), Port: int(to.addr.Port())})
+	}
+	if !errors.Is(err, unix.EINPROGRESS) {
+		p.note(to, socket, err)
+		return
+	}
+	p.sockets, p.targets = append(p.sockets, unix.PollFd{Fd: int32(socket), Events: unix.POLLOUT}), append(p.targets, to)
+}
+
+// collect notes each connection that has succeeded or failed.
+func (p *probe) collect() {
+	if _, err := unix.Poll(p.sockets, 0); errors.Is(err, unix.EINTR) {
+		p.collect()
+		return
+	} else if err != nil {
+		p.err = cmp.Or(p.err, fmt.Errorf("read the answers to a probe: %w", err))
+		return
+	}
+	open := 0
+	for i, socket := range p.sockets {
+		if socket.Revents == 0 {
+			p.sockets[open], p.targets[open] = socket, p.targets[i]
+			open++
+			continue
+		}
+		code, err := unix.GetsockoptInt(int(socket.Fd), unix.SOL_SOCKET, unix.SO_ERROR)
+		if err == nil && code != 0 {
+			err = unix.Errno(code)
+		}
+		p.note(p.targets[i], int(socket.Fd), err)
+	}
+	p.sockets, p.targets = p.sockets[:open], p.targets[:open]
+}
+
+// note takes in how a connection has ended, and closes its socket, unless that is negative.
+func (p *probe) note(to target, socket int, err error) {
 	var rejecter netip.Addr
 	if socket >= 0 {
 		rejecter = senderOfICMPError(socket)
 		unix.Close(socket)
 	}
 	switch {
-	case err == nil:
-		heard.Store(true)
-		conn.Close()
-	case rejecter == to.Addr():
-		heard.Store(true)
+	case err == nil, rejecter == to.addr.Addr():
+		p.answered[to.index] = true
 	case rejecter.IsValid(): // a router or a firewall on the way, which says the same of a dead host
-	case errors.Is(err, syscall.ECONNREFUSED):
-		heard.Store(true)
-	case errors.Is(err, syscall.EINVAL): // a blackhole route, such as the aggregate of a host that speaks BGP
-	case !os.IsTimeout(err) && !errors.Is(err, syscall.EHOSTUNREACH) && !errors.Is(err, syscall.ENETUNREACH):
-		return fmt.Errorf("probe %s: %w", to, err)
+	case errors.Is(err, unix.ECONNREFUSED), errors.Is(err, unix.ECONNRESET), errors.Is(err, unix.EPIPE):
+		p.answered[to.index] = true
+	case errors.Is(err, unix.EINVAL): // a blackhole route, such as the aggregate of a host that speaks BGP
+	case !errors.Is(err, unix.ETIMEDOUT) && !errors.Is(err, unix.EHOSTUNREACH) && !errors.Is(err, unix.ENETUNREACH):
+		p.err = cmp.Or(p.err, fmt.Errorf("probe %s: %w", to.addr, err))
 	}
-	return nil
+}
+
+func (p *probe) close() {
+	for _, socket := range p.sockets {
+		unix.Close(int(socket.Fd))
+	}
 }
 
 // senderOfICMPError returns who sent the first ICMP error that a socket has queued, or else zero. See IP_RECVERR in ip(7).
