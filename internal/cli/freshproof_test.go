@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -209,5 +214,28 @@ func TestAFenceCoversNoHostThatNobodyHasProbed(t *testing.T) {
 	}
 	if got := r.run("vm start app db --fenced"); got.code == 0 || r.record("db").Host != "r0h0" || r.record("db").Stopped {
 		t.Errorf("db has been taken from a host whose kernel answers: %v", got)
+	}
+}
+
+// Bug 2018. The agent has its password from a file of its own.
+func TestAViewerReadsNothingThatAFenceAgentHasSaid(t *testing.T) {
+	t.Parallel()
+	agent := filepath.Join(t.TempDir(), "agent")
+	must.Do(t, os.WriteFile(agent, []byte("#!/bin/sh\necho 'cannot log in with \"hunter2\"'\nexit 1\n"), 0o700))
+	r := newRigWith(t, func(r *rig) *ledger.Client {
+		r.switches = must.Get(fencing.New(agent, ""))
+		return r.ledger
+	})
+	r.setDead("r0h0", true)
+	r.expect(exitFailed, "host fence r0h0", "hunter2")
+	viewer := r.api(pki.Viewer)
+	var shown string
+	r.await("the viewer sees the failure", func() bool {
+		events, _ := viewer.ListEvents(t.Context(), &ferryv1.ListEventsRequest{})
+		shown = events.String()
+		return strings.Contains(shown, "the fence agent exited")
+	})
+	if strings.Contains(shown, "hunter2") {
+		t.Error(shown)
 	}
 }

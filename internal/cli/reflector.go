@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
@@ -65,10 +65,13 @@ func readPeerKeys(path string) (keys map[netip.Addr]string, err error) {
 	file, err := os.ReadFile(path)
 	if err == nil {
 		keys = map[netip.Addr]string{}
-		err = strict.Read(file, "the file", strict.Pairs(func(key, value *yaml.Node) error {
-			var peer netip.Addr
+		err = strict.ReadSecrets(file, "the file", strict.Pairs(func(key, value *yaml.Node) error {
+			peer, err := netip.ParseAddr(strings.TrimSpace(key.Value))
+			if err != nil {
+				return strict.ErrorAt(key.Line, "a peer must be an IP address") // and the text may be a secret
+			}
 			var secret string
-			if err := cmp.Or(strict.Scalar(&peer, netip.ParseAddr)("a peer", key), strict.Text(&secret)(key.Value, value)); err != nil {
+			if err := strict.Text(&secret)(key.Value, value); err != nil {
 				return err
 			}
 			if value.Tag == "!!null" {

@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
-	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
@@ -160,14 +159,16 @@ func storeBackupCommand() *cobra.Command {
 	return onMember(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save a consistent copy of the ledger while the store runs",
-		Args:  cobra.ExactArgs(1),
+		Long: `Backup replaces FILE whole, or not at all. FILE may also be a pipe, or /dev/stdout, in which
+case the command's own message goes to standard error.`,
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s storeConsole, args []string) error {
 		client := ledger.Open(s.id, s.config.Store)
 		defer client.Close()
 		var backup bytes.Buffer
 		records, err := client.Backup(ctx, &backup)
 		if err == nil {
-			err = durable.WriteFile(args[0], backup.Bytes())
+			err = s.save(ctx, args[0], backup.Bytes())
 		}
 		if err != nil {
 			return fmt.Errorf("back up to %s: %w", args[0], err)

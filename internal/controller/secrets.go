@@ -7,13 +7,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
 const hiddenCommand = "(shown only to operators)"
 
-// hideCommands keeps a rollout's command, which may hold a password, from viewers.
+// hideCommands keeps a rollout's command and a fence agent's output, which may hold passwords, from viewers.
 func hideCommands(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
@@ -28,7 +29,7 @@ func hideCommands(next connect.UnaryFunc) connect.UnaryFunc {
 		case *ferryv1.ListRolloutsResponse:
 			answer.Rollouts = eachOf(answer.Rollouts, withoutCommand)
 		case *ferryv1.ListEventsResponse:
-			answer.Events = eachOf(answer.Events, withoutCommandDetail)
+			answer.Events = eachOf(answer.Events, withoutSecrets)
 		}
 		return response, nil
 	}
@@ -50,10 +51,14 @@ func withoutCommand(rollout *ferryv1.Rollout) *ferryv1.Rollout {
 	return rollout
 }
 
-func withoutCommandDetail(event *ferryv1.Event) *ferryv1.Event {
+func withoutSecrets(event *ferryv1.Event) *ferryv1.Event {
 	if event.Details["command"] != "" {
 		event = proto.CloneOf(event)
 		event.Details["command"] = hiddenCommand
+	}
+	if reason := fencing.WithoutOutput(event.Reason); reason != event.Reason {
+		event = proto.CloneOf(event)
+		event.Reason = reason
 	}
 	return event
 }

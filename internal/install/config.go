@@ -42,7 +42,7 @@ func writeSettings(path string, s settings) error {
 	if err := yaml.NewEncoder(&text).Encode(document); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, text.Bytes())
+	return durable.WriteNamedFile(path, text.Bytes())
 }
 
 // mergeSettings copies from one YAML mapping into another. A mapping's content is

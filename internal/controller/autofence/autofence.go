@@ -176,7 +176,8 @@ func (f *Fencer) dealWith(h inventory.Host, order string, unfinished *fleet.Fenc
 			c.notBefore = time.Now().Add(rest)
 		}
 		if isRefused {
-			c.refusal, isNews = firstLine(err), c.refusal != firstLine(err)
+			gist := fencing.WithoutOutput(firstLine(err)) // which has the time of day
+			c.refusal, isNews = gist, c.refusal != gist
 		}
 	})
 	if isNews {

@@ -96,13 +96,17 @@ func (a *Agent) ReadStatus(ctx context.Context, host string) error {
 
 // An exit is how a run of the agent ended.
 type exit struct {
-	action   string
-	code     int
-	lastLine string
+	action string
+	code   int
+	said   string // see options.quote
 }
 
 func (e exit) Error() string {
-	return fmt.Sprintf("the fence agent exited with code %d from the action %q: %s", e.code, e.action, cmp.Or(e.lastLine, "it printed nothing"))
+	ended := fmt.Sprintf("the fence agent exited with code %d from the action %q", e.code, e.action)
+	if e.said == "" {
+		return ended + ", and printed nothing"
+	}
+	return fmt.Sprintf("%s, and said %q", ended, e.said)
 }
 
 // run has the agent carry out one action. It returns an error if the agent did not exit by itself.
@@ -120,13 +124,13 @@ func (a *Agent) run(ctx context.Context, action, host string) (exit, error) {
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = outputWait
 	output, err := cmd.CombinedOutput()
+	said := options.quote(string(output))
 	if cmd.ProcessState == nil || !cmd.ProcessState.Exited() {
+		slog.Info("the fence agent did not finish", "host", host, "action", action, "said", said)
 		return exit{}, fmt.Errorf("the fence agent did not finish the action %q: %w", action, cmp.Or(context.Cause(ctx), err))
 	}
-	said := options.hideSecrets(strings.TrimSpace(string(output)))
-	end := exit{action: action, code: cmd.ProcessState.ExitCode(), lastLine: said[strings.LastIndexByte(said, '\n')+1:]}
-	end.lastLine = strings.ToValidUTF8(end.lastLine[:min(len(end.lastLine), maxQuotedBytes)], "?")
-	slog.Info("ran the fence agent", "host", host, "action", action, "code", end.code, "said", end.lastLine)
+	end := exit{action: action, code: cmd.ProcessState.ExitCode(), said: said}
+	slog.Info("ran the fence agent", "host", host, "action", action, "code", end.code, "said", said)
 	return end, nil
 }
 

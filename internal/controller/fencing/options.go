@@ -29,7 +29,7 @@ const hostMark = "{host}"
 
 var (
 	optionName = regexp.MustCompile(`^[a-zA-Z][\w-]*$`)
-	secretName = regexp.MustCompile(`(?i)pas+w|secret|token|key|community`)
+	secretName = regexp.MustCompile(`(?i)pas+(w|phrase|$)|pwd|secret|token|key|community|credential`)
 )
 
 // readOptions returns nil if the operator has named no file.
@@ -46,7 +46,7 @@ func readOptions(path string) (*optionsFile, error) {
 		file.hosts[host.Value] = options{}
 		return file.hosts[host.Value].reader()(host.Value, value)
 	}
-	err = strict.Read(text, "the file", strict.Mapping(strict.Keys{"options": file.common.reader(), "hosts": strict.Pairs(readHost)}))
+	err = strict.ReadSecrets(text, "the file", strict.Mapping(strict.Keys{"options": file.common.reader(), "hosts": strict.Pairs(readHost)}))
 	if err := cmp.Or(err, file.checkHostsDiffer()); err != nil {
 		return nil, fmt.Errorf("the fence agent's options, %s: %w", path, err)
 	}
@@ -116,14 +116,4 @@ func (o options) lines() string {
 		fmt.Fprintf(&lines, "%s=%s\n", key, o[key])
 	}
 	return lines.String()
-}
-
-// hideSecrets removes passwords from an agent's output, which viewers can read in events.
-func (o options) hideSecrets(output string) string {
-	for key, value := range o {
-		if secretName.MatchString(key) {
-			output = strings.ReplaceAll(output, value, "(hidden)")
-		}
-	}
-	return output
 }

@@ -17,6 +17,8 @@ const (
 	// outputWait is how long a child of an agent that has exited may keep its output open. It is a guess.
 	outputWait = time.Second
 
-	// maxQuotedBytes is how much of an agent's last line an error quotes.
-	maxQuotedBytes = 400
+	// An error quotes an agent's last quotedLines, and at most maxQuotedBytes of them. The cause that
+	// fence_redfish gives for a refused connection takes about 350 bytes.
+	quotedLines    = 3
+	maxQuotedBytes = 800
 )

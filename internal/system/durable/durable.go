@@ -2,7 +2,9 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 )
@@ -23,6 +25,22 @@ func WriteFile(path string, data []byte) error {
 		return err
 	}
 	return SyncDirOf(path)
+}
+
+// WriteNamedFile is WriteFile for a path that a person has chosen. It replaces the file that a link leads
+// to, and never the link, a device or a pipe.
+func WriteNamedFile(path string, data []byte) error {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return WriteFile(path, data)
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return fmt.Errorf("follow the link %s: %w", path, err)
+	}
+	if info, err := os.Stat(target); err != nil || !info.Mode().IsRegular() {
+		return cmp.Or(err, fmt.Errorf("%s is not a regular file", path))
+	}
+	return WriteFile(target, data)
 }
 
 // Remove returns once the disk has no such file, whether or not it had one.

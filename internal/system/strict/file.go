@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -42,7 +43,7 @@ func Parse(file []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return only, nil
 		case err != nil:
-			return nil, explainSpaces(file, errors.New(strings.TrimPrefix(err.Error(), "yaml: ")))
+			return nil, explainSpaces(file, syntaxError(file, err))
 		case isNull(next.Content[0]):
 		case only != nil:
 			return nil, ErrorAt(next.Line, "--- begins a second YAML document, and the file may hold only one; remove the three dashes")
@@ -50,6 +51,40 @@ func Parse(file []byte) (*yaml.Node, error) {
 			only = next
 		}
 	}
+}
+
+var unknownAnchor = regexp.MustCompile(`unknown anchor '(.*)' referenced`)
+
+// syntaxError rewords the library's only error that quotes the file, since the text may be a password.
+func syntaxError(file []byte, err error) error {
+	if anchor := unknownAnchor.FindStringSubmatch(err.Error()); anchor != nil {
+		before, _, _ := bytes.Cut(file, []byte("*"+anchor[1]))
+		return ErrorAt(1+bytes.Count(before, []byte("\n")), "a value begins with *, and names no anchor; put quotes around it")
+	}
+	return errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
+}
+
+// ReadSecrets is Read for a file with passwords. Errors name keys, and YAML takes the rest of a password
+// for a key if that follows a comma between braces. So such a key is refused first, by its line alone.
+func ReadSecrets(file []byte, what string, read Reader) error {
+	return Read(file, what, func(what string, n *yaml.Node) error {
+		if err := checkKeysHaveValues(n); err != nil {
+			return err
+		}
+		return read(what, n)
+	})
+}
+
+func checkKeysHaveValues(n *yaml.Node) error {
+	for i, child := range n.Content {
+		if n.Kind == yaml.MappingNode && n.Style&yaml.FlowStyle != 0 && i%2 == 1 && isNull(child) && child.Value == "" {
+			return ErrorAt(n.Content[i-1].Line, "a key has no value; put a space after its colon, or put quotes around a value that has a comma or begins with a brace")
+		}
+		if err := checkKeysHaveValues(child); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // explainSpaces adds to an error its likely cause, if the file has spacing that an editor does not show.
