@@ -16,7 +16,7 @@ func hostEvacuateCommand() *cobra.Command {
 		Short: "Boot a dead host's VMs on other hosts",
 		Long: `Evacuate declares a host down and fenced, and boots each VM that was running there on
 another host, with the same addresses, policy and disks. A domain boots from the copy of
-its definition that Ferry keeps. VMs that were stopped stay so.
+its definition that Ferry keeps. VMs that were stopped or lost stay off.
 
 Evacuate names each VM that it could not boot, and then exits with code 1. Repeat it once
 you have mended the cause. The controller goes on if you interrupt the command.

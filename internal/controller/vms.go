@@ -87,6 +87,7 @@ func (t *term) EvacuateHost(ctx context.Context, req *ferryv1.EvacuateHostReques
 	if !req.Fenced {
 		return nil, outcome.Refusef("the VMs of %s may still be running there\n  try: confirm that %[1]s is powered off, and add --fenced; if it still runs, use ferry drain %[1]s", req.Host)
 	}
+	ctx = t.Detach(ctx)                  // the checks take seconds, and the order stands if its caller gives up
 	t.Fleet.Poller.Insist(ctx, req.Host) // a host that is only slow must not pass for dead
 	if _, err := t.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{req.Host}, Down: new(true), Fenced: true}); err != nil {
 		return nil, err

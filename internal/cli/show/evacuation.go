@@ -27,6 +27,6 @@ func Evacuation(w io.Writer, host string, done *ferryv1.EvacuateHostResponse) {
 		}
 	}
 	if len(done.Stopped) > 0 {
-		fmt.Fprintf(w, "  stopped before, and left so: %s; `ferry vm start` boots a VM on another host\n", Names(done.Stopped))
+		fmt.Fprintf(w, "  stopped or lost before, and left so: %s; `ferry vm start` boots a VM on another host\n", Names(done.Stopped))
 	}
 }

@@ -182,7 +182,7 @@ func (f *Fencer) dealWith(h inventory.Host, order string, unfinished *fleet.Fenc
 	})
 	if isNews {
 		slog.Warn("a silent host holds up an order, and is left to an operator", "host", h.Name, "order", order, "reason", firstLine(err))
-		f.report(h.Name, order, ferryv1.Refused, firstLine(err)+"; "+f.wayOn(h, err))
+		f.report(h.Name, order, ferryv1.Refused, fencing.WithoutOutput(firstLine(err))+"; "+f.wayOn(h, err))
 	}
 }
 

@@ -37,3 +37,22 @@ func EditEvacuation(document []byte, edit func(*Evacuation)) ([]byte, error) {
 	}
 	return json.Marshal(e)
 }
+
+// LossesPrefix is followed by a host's name, in the key of the ledger's document.
+const LossesPrefix = "losses/"
+
+// Losses are the VMs that a host had lost when it last lost one. A host that has died can no longer say
+// which of its VMs were running.
+type Losses struct {
+	VMs         map[string]Run `json:"vms"`
+	Incarnation string         `json:"incarnation"`
+}
+
+// A Run is a VM from one boot or move to the next.
+type Run struct {
+	MAC      fleet.MAC `json:"mac"`
+	Sequence uint32    `json:"sequence"`
+}
+
+// RunOf returns the run that a record stands for.
+func RunOf(vm fleet.VM) Run { return Run{vm.MAC, vm.Sequence} }

@@ -12,6 +12,7 @@ type Facts struct {
 	Host  fleet.Host
 
 	Silent    bool // the host does not answer
+	Fenced    bool // the host is known to have no power
 	Runs      bool // the host says that it runs the VM
 	Launching bool // the host has been told to start the VM, and has not finished
 
@@ -80,6 +81,8 @@ func nextToEnd(g Goal, f Facts) Step {
 		return InDoubt
 	case f.State == ferryv1.Moving:
 		return Moving
+	case f.Fenced && g.Kind == Stop && !f.VM.Move.UnderWay():
+		return MarkStopped
 	case f.Silent:
 		return Silent
 	case tried:

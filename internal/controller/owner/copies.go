@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"slices"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -34,7 +35,7 @@ func (r *Registrar) checkHolders(ctx context.Context, vm inventory.VM, goal life
 			return outcome.Refusef("%s still holds a copy of %s\n  try: wait a few seconds, and check `ferry vm list %[2]s`", name, vm.Name)
 		case registered && !host.Down:
 			return outcome.Refusef("%s belongs to %s, whose agent does not answer\n  try: %s; then repeat this command", vm.Name, name, inventory.Revive(name))
-		case vm.IsShutDown() && vm.Hypervisor != fleet.Libvirt, goal.Fenced, (goal.Kind == lifecycle.Evacuate || goal.Kind == lifecycle.Restart) && r.Fleet.Vouching.IsFenced(name):
+		case vm.IsShutDown() && vm.Hypervisor != fleet.Libvirt, goal.Fenced, slices.Contains([]lifecycle.Kind{lifecycle.Evacuate, lifecycle.Restart, lifecycle.Stop}, goal.Kind) && r.Fleet.Vouching.IsFenced(name):
 		case vm.IsShutDown():
 			return outcome.Refusef("libvirt may have started %s on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, name)
 		case goal.Kind == lifecycle.Revive:

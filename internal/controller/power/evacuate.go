@@ -38,17 +38,46 @@ func (d *Driver) resumeEvacuations(background *sync.WaitGroup) error {
 	documents, err := d.Ledger.Documents(d.Ctx, lifecycle.EvacuationPrefix)
 	for _, document := range documents {
 		var e lifecycle.Evacuation
-		if json.Unmarshal(document.Value, &e) != nil || !e.UnderWay || e.Incarnation != d.Fleet.Incarnation() {
-			continue // a fence holds under one incarnation, so the operator has to repeat it
+		if json.Unmarshal(document.Value, &e) != nil || !e.UnderWay {
+			continue
 		}
 		background.Go(func() {
 			host := strings.TrimPrefix(document.Key, lifecycle.EvacuationPrefix)
-			if _, err := d.Evacuate(d.Ctx, host, e.Avoid...); err != nil && d.Ctx.Err() == nil {
+			var err error
+			if e.Incarnation == d.Fleet.Incarnation() {
+				_, err = d.Evacuate(d.Ctx, host, e.Avoid...)
+			} else { // the fence may have ended, so the operator has to repeat the command
+				err = d.closeEvacuation(d.Ctx, host, e)
+			}
+			if err != nil && d.Ctx.Err() == nil {
 				slog.Warn("cannot finish an evacuation that an earlier leader began", "host", host, "error", err)
 			}
 		})
 	}
 	return err
+}
+
+// closeEvacuation ends an evacuation that a restart of the store has cut short. It leaves a boot owed only to
+// the VMs that have not had one, and only until their next.
+func (d *Driver) closeEvacuation(ctx context.Context, host string, cutShort lifecycle.Evacuation) error {
+	for name := range cutShort.VMs { // any order
+		_ = awaitEnds(ctx, d.goals.pursuitsOf(name)) // the VM's state says how they ended
+	}
+	if err := d.Fleet.Sync(ctx); err != nil {
+		return err
+	}
+	return d.owner.EditEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
+		if e.Incarnation != cutShort.Incarnation {
+			return // it has been repeated
+		}
+		for name, owed := range e.VMs { // any order
+			vm, _ := d.Fleet.Describe(name)
+			if vm.MAC == owed.MAC && (vm.Stopped || vm.State == ferryv1.Lost) && !d.Fleet.History.Recovery().ForgotSince(e.Incarnation) {
+				e.VMs[name] = lifecycle.OwedBoot{MAC: owed.MAC, Sequence: vm.Sequence}
+			}
+		}
+		e.UnderWay = false
+	})
 }
 
 func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*ferryv1.EvacuateHostResponse, error) {
@@ -64,7 +93,8 @@ func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*fe
 	for name := range earlier.VMs {        // any order
 		_ = awaitEnds(ctx, d.goals.pursuitsOf(name)) // of an earlier leader; the VM's state says how they ended
 	}
-	if err := d.Fleet.Sync(ctx); err != nil {
+	lost, err := d.lossesOf(ctx, host)
+	if err := cmp.Or(err, d.Fleet.Sync(ctx)); err != nil {
 		return nil, err
 	}
 
@@ -72,7 +102,7 @@ func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*fe
 	var vms []fleet.VM
 	if err := d.owner.EditEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
 		earlier, *e = *e, lifecycle.Evacuation{VMs: map[string]lifecycle.OwedBoot{}, Incarnation: d.Fleet.Incarnation(), UnderWay: true, Avoid: avoid}
-		vms, response.Stopped = d.listToEvacuate(host, earlier)
+		vms, response.Stopped = d.listToEvacuate(host, earlier, lost)
 		for _, vm := range vms {
 			e.VMs[vm.Name] = lifecycle.OwedBoot{MAC: vm.MAC, Sequence: vm.Sequence}
 		}
@@ -90,6 +120,9 @@ func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*fe
 		placed[i] = make(chan struct{})
 	}
 	close(placed[0])
+	booted := make(chan string, len(vms))
+	var striking sync.WaitGroup
+	striking.Go(func() { d.strikeOut(ctx, host, booted) })
 	_ = leader.ForEach(vms, func(i int, vm fleet.VM) error {
 		mayBoot := vm.Host == host || earlier.VMs[vm.Name].IsOwedTo(vm) && !vm.Move.UnderWay()
 		now, err := d.evacuateVM(ctx, vm, host, avoid, mayBoot, turn{placed[i], sync.OnceFunc(func() { close(placed[i+1]) })})
@@ -97,6 +130,7 @@ func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*fe
 		defer mu.Unlock()
 		if err == nil {
 			response.Vms = append(response.Vms, ferryv1.VMOf(now.VM, now.State))
+			booted <- vm.Name
 		} else if now, exists := d.Fleet.VM(vm.Name); exists {
 			left[vm.Name] = lifecycle.OwedBoot{MAC: vm.MAC, Sequence: now.Sequence}
 			reason, cure, _ := strings.Cut(outcome.MessageOf(err), "\n  try: ")
@@ -105,6 +139,8 @@ func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*fe
 		}
 		return nil
 	})
+	close(booted)
+	striking.Wait()
 	slices.SortFunc(response.Vms, func(a, b *ferryv1.VM) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
 	slices.SortFunc(response.Left, func(a, b *ferryv1.Blocker) int { return cmp.Compare(a.Subject, b.Subject) })
 	return response, d.owner.EditEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
@@ -113,8 +149,32 @@ func (d *Driver) evacuate(ctx context.Context, host string, avoid []string) (*fe
 	})
 }
 
+// strikeOut takes VMs off an evacuation's list as they boot. If the evacuation is cut short, a guest that has
+// since shut itself down could not otherwise be told from one whose boot has failed.
+func (d *Driver) strikeOut(ctx context.Context, host string, booted <-chan string) {
+	for name := range booted {
+		names := []string{name}
+		for range len(booted) {
+			names = append(names, <-booted)
+		}
+		_ = d.owner.EditEvacuation(ctx, host, func(e *lifecycle.Evacuation) { // or else the evacuation's last write does
+			maps.DeleteFunc(e.VMs, func(name string, _ lifecycle.OwedBoot) bool { return slices.Contains(names, name) })
+		})
+	}
+}
+
+// lossesOf returns the VMs that a host had lost while it still answered. A restore may have undone their boots since.
+func (d *Driver) lossesOf(ctx context.Context, host string) (map[string]lifecycle.Run, error) {
+	var losses lifecycle.Losses
+	document, err := d.Ledger.Document(ctx, lifecycle.LossesPrefix+host)
+	if json.Unmarshal(document, &losses) != nil || d.Fleet.History.Recovery().ForgotSince(losses.Incarnation) {
+		return nil, err
+	}
+	return losses.VMs, err
+}
+
 // listToEvacuate returns the VMs that a dead host ran or is owed a boot of, and names its others.
-func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms []fleet.VM, stopped []string) {
+func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation, lost map[string]lifecycle.Run) (vms []fleet.VM, stopped []string) {
 	// A backup does not show which VMs have been booted and stopped again since.
 	wasCutShort := earlier.UnderWay && !d.Fleet.History.Recovery().ForgotSince(earlier.Incarnation)
 	for _, vm := range d.Fleet.VMs(func(vm fleet.VM) bool {
@@ -123,7 +183,7 @@ func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms 
 		owed := earlier.VMs[vm.Name]
 		switch isOwed := owed.MAC == vm.MAC && wasCutShort || owed.IsOwedTo(vm); {
 		case vm.Hypervisor == fleet.External:
-		case isOwed || slices.Contains(inventory.Holders(vm), host) && !vm.IsShutDown():
+		case isOwed || slices.Contains(inventory.Holders(vm), host) && !vm.IsShutDown() && (lost[vm.Name] != lifecycle.RunOf(vm) || vm.Move.UnderWay()):
 			vms = append(vms, vm)
 		case vm.Host == host:
 			stopped = append(stopped, vm.Name)
