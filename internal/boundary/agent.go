@@ -17,9 +17,9 @@ import (
 
 // Agent returns a client of a host's agent, whose answers are checked. An answer that is
 // refused counts as none: its error is not one of the agent's, for connect.IsWireError.
-func Agent(host string, client *http.Client, url string) agentv1.AgentServiceClient {
+func Agent(host string, client *http.Client, url string, options ...connect.ClientOption) agentv1.AgentServiceClient {
 	check := answerCheck{pki.Peer{Role: pki.Host, Name: host}}
-	return agentv1.NewAgentServiceClient(client, url, connect.WithReadMaxBytes(maxAnswerBytes), connect.WithInterceptors(check), agentv1.StampRequests())
+	return agentv1.NewAgentServiceClient(client, url, connect.WithReadMaxBytes(maxAnswerBytes), connect.WithInterceptors(check), agentv1.StampRequests(), connect.WithClientOptions(options...))
 }
 
 // CheckAnswer makes the texts of an agent's answer printable, and says why the answer

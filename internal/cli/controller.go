@@ -90,7 +90,9 @@ func controllerCommand() *cobra.Command {
 		store = ledger.Open(node.Identity, node.Store)
 		defer store.Close()
 		routes := reflector.NewClient(node.Identity, reflectors)
-		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
+		var c *controller.Controller
+		agents := controller.Agents(node.Identity, func(host string) string { return c.CloneOf(host) })
+		c = controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, agents, routes)
 		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.UseFormerAuthorities(former)
 		c.Webhooks = webhooks

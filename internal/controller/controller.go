@@ -97,12 +97,16 @@ func (c *Controller) UseFormerAuthorities(former []*pki.Authority) {
 	}
 }
 
-// Agents reaches each host's agent at its port, and checks that it is that host.
-func Agents(id *pki.Identity) inventory.Dial {
+// Agents reaches each host's agent at its port, and checks that it is that host. cloneOf is the Controller's CloneOf.
+func Agents(id *pki.Identity, cloneOf func(host string) string) inventory.Dial {
 	return func(h fleet.Host) agentv1.AgentServiceClient {
-		return boundary.Agent(h.Name, daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort))
+		clone := agentv1.NameClone(func() string { return cloneOf(h.Name) })
+		return boundary.Agent(h.Name, daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort), clone)
 	}
 }
+
+// CloneOf returns the boot of a second machine that has answered in the host's place, if there is one.
+func (c *Controller) CloneOf(host string) string { return c.fleet.Poller.CloneOf(host) }
 
 // Run follows the ledger and stands for election, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {

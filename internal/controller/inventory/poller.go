@@ -27,6 +27,7 @@ type Poller struct {
 
 	ranAt, stalledAt atomic.Pointer[time.Time]         // see noteStalls
 	pollWatcher      atomic.Pointer[func(health.Poll)] // see ReportPolls
+	clones           sync.Map                          // see CloneOf
 }
 
 // Poll keeps every agent's report fresh, until ctx ends. It calls reconnect for each
@@ -153,13 +154,16 @@ func (poller *Poller) ask(ctx context.Context, name string, timeout time.Duratio
 		return tooSlow && before.Silent()
 	}
 	h.tooSlow = tooSlow
-	if isReplaced := before.Addr != record.Addr || h.Down; isReplaced { // on an operator's word
+	if isReplaced := h.askedAt.IsValid() && h.askedAt != record.Addr || h.Down; isReplaced { // on an operator's word
 		h.twins = twins{}
 	}
 	if err == nil {
 		if err = h.twins.check(response.Msg, sent, ended); err != nil {
 			response = nil
 		}
+	}
+	if h.askedAt = record.Addr; h.twins.clone != poller.CloneOf(name) {
+		poller.clones.Store(name, h.twins.clone)
 	}
 	poller.reportPoll(h, sent, ended, response)
 	defer func() { poller.inv.Views.feed.noteHost(name, !h.report.saysSameOfVMs(before)) }()

@@ -38,3 +38,29 @@ func TestACloneAtAHostsAddressDoesNotPassForItsReboot(t *testing.T) {
 		answers(boot("host, after a crash"), ferryv1.Lost)
 	})
 }
+
+// Bug 2132. The new leader polls the clone before it has read what the last has left.
+func TestANewLeaderKnowsOfAClone(t *testing.T) {
+	db := vmOn("r0h0", "db")
+	var left Vouched
+	for _, isNew := range []bool{false, true} {
+		withRig(t, allHosts, []fleet.VM{db}, func(t *testing.T, r *rig) {
+			clone := answer{incarnation: firstIncarnation, boot: "clone", started: time.Now()}
+			time.Sleep(time.Minute)
+			if !isNew {
+				r.says("r0h0", answer{incarnation: firstIncarnation, copies: []*agentv1.Copy{copyOf(db)}, boot: "host", started: clone.started})
+				r.awaitPoll()
+			}
+			r.says("r0h0", clone)
+			if r.awaitPoll(); isNew {
+				r.Vouching.InheritVouched(left)
+			}
+			r.wantState("db", ferryv1.Unknown)
+			r.awaitPoll()
+			r.wantState("db", ferryv1.Unknown)
+			if left = r.Vouching.Vouched(); r.Poller.CloneOf("r0h0") != "clone" {
+				t.Error("calls to the host do not name its clone")
+			}
+		})
+	}
+}
