@@ -21,7 +21,7 @@ A label with a K is from an independent review of Ferry's stated limits. "The re
 | [The rest of 814](bugs/bug-814-a-guest-goes-back-after-it-has-run.md) | A domain could go back to its old host's memory after it has run on the new one. | By reading. libvirt goes on if it cannot save its job's phase. |
 | [K12, K13, and the rests of 16 and 156](bugs/bug-16-wiped-stopped-vms.md) | Ferry forgets stopped VMs, networks, labels or recent changes, or brings back a deleted VM. | No copy is left. The hosts' signed lists could carry the labels, which was not tried. |
 | [The rests of 4, 34 and 269](bugs/bug-04-forgotten-vms.md) | A second copy of a VM runs, or an old local disk boots. | Every machine that answers has the same bytes as after a first installation or a plain restart. |
-| [The rest of 6](bugs/bug-06-second-machine.md) | Two machines pass for one host. | Not tried. |
+| [The rest of 6](bugs/bug-06-second-machine.md) | Two machines pass for one host. | Narrowed by [bug 2132](bugs/bug-2132-a-forgotten-clone.md). |
 
 ## Wrong answers and wrong actions
 
@@ -113,7 +113,6 @@ These are older.
 - A first preparation of two racks with `--ignore-spread` took 11 s in two labs, and its repeats took 1 s.
 - The simulation's seed 5000002821 fails, and is not traced: a drain ends partial, although one more move would have made room.
 - By reading, `--fenced` covers a host that dies and is declared down [after the check](bugs/bug-1040-silent-during-the-probes.md).
-- By reading, a restart of the store during an evacuation leaves it marked as under way, so a later one could boot a guest that had shut itself down.
 - By reading, a rollout's terminal that is cut off for 30 s permits `undrain` while its command still runs.
 - A controller that is restored from a whole disk's image, or from a copy made before the upgrade, [can trust its old revocations](bugs/bug-1062-a-copied-controller.md).
 - A page that an operator saves shows a rollout's command.

@@ -19,7 +19,8 @@ func hostFenceCommand() *cobra.Command {
 host is silent, it declares the host down and fenced. "ferry host evacuate" then boots the
 host's VMs elsewhere. When the host is back, run "ferry host up".
 
-Fence refuses a host whose agent or kernel answers, unless it is safe to power off.`,
+Fence refuses a host whose agent or kernel answers, unless it is safe to power off. No VM
+can come to the host while the fence agent runs.`,
 		Args: cobra.ExactArgs(1),
 	}
 	request := &ferryv1.FenceHostsRequest{}

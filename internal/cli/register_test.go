@@ -142,6 +142,27 @@ func TestAHostIsNotRemovedBeforeItsVMsArePutBack(t *testing.T) {
 	r.expect(0, "host remove r0h0")
 }
 
+// Bug 2133. The leader's own disk is from before the VM.
+func TestAHostIsNotRemovedBeforeAStandbyHasPutItsVMsBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r1h0")
+	writeOldDisk := r.copyDisk()
+	r.expect(0, "vm create db --at r0h0")
+	r.setDead("r0h1", true)
+	var writeDisk func(string)
+	r.afterPowerCut(func() {
+		writeDisk = r.copyDisk()
+		r.store.Wipe()
+		writeOldDisk(r.disk)
+	})
+	r.startStandby(writeDisk)
+	r.expect(0, "host down r0h0 --fenced")
+	r.expect(3, "host remove r0h0", "only standby remembers")
+	r.expect(0, "host down r0h1 --fenced")
+	r.await("db is put back", func() bool { return r.exists("db") })
+}
+
 // The controller that deleted the VM is gone. Only the hosts' lists say that there was a deletion.
 func TestAControllerThatMissedADeletionPutsNothingBack(t *testing.T) {
 	t.Parallel()

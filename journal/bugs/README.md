@@ -574,3 +574,16 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2114: a search for linked clones takes unread files for none](bug-2114-an-unfinished-search-for-clones.md) | Fixed, up to about a million files. |
 | [Bug 2115: a running domain leaves with a stopped transient domain's disk](bug-2115-a-running-domain-and-a-stopped-transient-one.md) | Fixed. |
 | [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |
+| [Bug 2009: a short freeze lets `--fenced` pass for a live host](bug-2009-a-probe-that-did-not-finish.md) | Fixed. |
+| [Bug 2010: a restore revives a fence that was lifted](bug-2010-a-revived-fence.md) | Fixed. |
+| [Bug 2011: `host fence` cuts a host that has come back and received a VM](bug-2011-a-fence-of-an-open-host.md) | Fixed. |
+| [Bug 2016: `store backup /dev/stdout` saves nothing, and replaces the device](bug-2016-a-backup-replaces-a-device.md) | Fixed. |
+| [Bug 2018: a viewer reads a BMC's password in the events](bug-2018-a-password-in-the-events.md) | Fixed. |
+| [Bug 2040: a dead host's VM cannot be left off](bug-2040-a-dead-hosts-vm-cannot-be-stopped.md) | Fixed. |
+| [Bug 2041: Ctrl-C cancels an evacuation that should go on](bug-2041-an-interrupted-evacuation.md) | Fixed. |
+| [Bug 2042: an evacuation boots a VM that was already lost](bug-2042-an-evacuation-boots-a-lost-vm.md) | Fixed. |
+| [Bug 2045: a fence agent's failure hides its cause](bug-2045-a-fence-agents-cause.md) | Fixed. |
+| [Bug 2130: `--fenced` covers a host that nobody has probed](bug-2130-a-host-that-nobody-probed.md) | Fixed. |
+| [Bug 2131: an evacuation that was cut short boots a guest that has shut itself down](bug-2131-an-evacuation-stays-under-way.md) | Fixed, but for a guest that does so before any leader sees its boot. |
+| [Bug 2132: a new leader forgets a host's clone, and other calls reach it](bug-2132-a-forgotten-clone.md) | Fixed, once the clone is known. |
+| [Bug 2133: a host is removed before a standby has put its VMs back](bug-2133-a-removal-before-the-standbys-import.md) | Fixed. |

@@ -21,7 +21,7 @@ An independent review looked for ways to replay, forge or withhold a list, and f
 answered is on a second machine. The controller believes the first, or the one that has VMs, and counts the other's answers as silence (`inventory/twins.go`).
 We considered fencing both once an earlier boot id comes back. That waits for the true host's return, by when a second copy may run, and it punishes the true host.
 
-What is left: a clone that starts as the host falls silent still passes for a reboot, a new leader forgets the clone, and other calls than the poll can reach it.
+What is left: a clone that starts as the host falls silent still passes for a reboot. [Bug 2132](bug-2132-a-forgotten-clone.md) has the new leader, and the other calls.
 `TestACloneAtAHostsAddressDoesNotPassForItsReboot` has fake agents; no two real machines were tried.
 
 **Tests.** `TestASecondMachineWithAHostsCertificateCannotTakeItsPlace`, `TestASecondMachineCannotTakeAHostsPlaceInAWipedStore` and `TestWhatAHostMaySayOfItself`.

@@ -9,7 +9,7 @@ While web's host was probed, db's agent died and its host was declared down agai
 
 **Fix.** After its probes the check looks at the hosts again, and probes those that have fallen silent, until there are none.
 
-**What is left.** The flag still covers a host whose agent dies after the check, if an operator also declares it down before the command reaches its VM. That is known from reading.
+**What was left** is [bug 2130](bug-2130-a-host-that-nobody-probed.md).
 
 **Cost.** Another round of probes, only in that case.
 

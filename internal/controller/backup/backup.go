@@ -57,6 +57,8 @@ type Backup struct {
 	register  *register                   // nil without a disk
 	importing chan struct{}               // holds a token while VMs are put back from it
 
+	broughtCount atomic.Int64 // of the backup that this process has brought into the incarnation
+
 	busy    chan struct{} // holds a token while the rest is in use
 	disk    Disk
 	memory  memory
@@ -330,6 +332,7 @@ func (b *Backup) catchUp(ctx context.Context, state *recovery.State, incarnation
 		if err := b.repeatDeletions(ctx, *state); err != nil {
 			return err
 		}
+		b.broughtCount.Store(b.memory.Count)
 		state.CompareBackup(b.memory.Checkpoint, b.isRecorded)
 		if b.register != nil && b.memory.Count > 0 && !state.Completed && !slices.Contains(state.Unimported, b.self) && !slices.Contains(state.Imported, b.self) {
 			state.Unimported = append(state.Unimported, b.self)

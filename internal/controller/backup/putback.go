@@ -176,6 +176,21 @@ func (b *Backup) YetToPutBack(ctx context.Context, state recovery.State, host st
 	return "", err
 }
 
+// BetterRegister names another controller that has yet to put VMs back, if its register may have some that
+// this controller's lacks.
+func (b *Backup) BetterRegister(state recovery.State) string {
+	others := slices.DeleteFunc(slices.Clone(state.Unimported), func(name string) bool { return name == b.self })
+	if !state.Recovering() || len(others) == 0 {
+		return ""
+	}
+	if b.register != nil && slices.Contains(state.Unimported, b.self) && b.broughtCount.Load() >= state.LatestBackup {
+		if kept, err := b.register.load(); err == nil && !state.HasMissedDeletion(kept.LastDeletion) {
+			return ""
+		}
+	}
+	return others[0]
+}
+
 // putBackVM restores one VM's record. The write succeeds only while the stored State allows it, so
 // it is safe however long this controller has been held up.
 func (b *Backup) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM, lastDeletion int64) error {

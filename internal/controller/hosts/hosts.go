@@ -115,6 +115,9 @@ func (r *Registry) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostReques
 	if vm, err := r.Backup.YetToPutBack(ctx, current, req.Name); err != nil || vm != "" {
 		return nil, cmp.Or(err, outcome.Refusef("%s has VMs that the store has forgotten, such as %s, and they are put back once every host has reported\n  try: for each host that `ferry host list` shows as unreachable, start its agent, or confirm that it is powered off and run ferry host down NAME --fenced; then start or delete those VMs, and repeat this command", req.Name, vm))
 	}
+	if other := r.Backup.BetterRegister(current); other != "" && host.HasAgent() {
+		return nil, outcome.Refusef("%s may have VMs that only %s remembers, and they are put back once every host has reported\n  try: for each host that `ferry host list` shows as unreachable, start its agent, or confirm that it is powered off and run ferry host down NAME --fenced; then repeat this command", req.Name, other)
+	}
 	for _, step := range r.BeforeRemoval {
 		if err := step(ctx, req.Name); err != nil {
 			return nil, err
