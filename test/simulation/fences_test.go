@@ -15,6 +15,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/fencing"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/liveness"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -55,6 +56,7 @@ func drawFences(seed int) script {
 type fenceBook struct {
 	hung     map[string]bool // by host: it has power, and its kernel has stopped
 	serving  map[string]bool // by host: it is cut off, and its VMs serve others that are cut off with it
+	cutting  map[string]int  // by host: the fence agents that are switching it off
 	fenced   map[string]bool
 	fenceCap *int
 }
@@ -64,7 +66,7 @@ func (w *world) hasFenceAgent() bool {
 }
 
 func newFenceBook(seed int) fenceBook {
-	book := fenceBook{hung: map[string]bool{}, serving: map[string]bool{}, fenced: map[string]bool{}}
+	book := fenceBook{hung: map[string]bool{}, serving: map[string]bool{}, cutting: map[string]int{}, fenced: map[string]bool{}}
 	if seed%len(fenceStories) == len(fenceStories)-1 {
 		book.fenceCap = new(1 + seed/len(fenceStories)%2)
 	}
@@ -94,6 +96,8 @@ func (s switches) CheckOff(ctx context.Context, host string) error {
 
 func (s switches) PowerOff(ctx context.Context, host string) error {
 	w, h := s.w, s.w.host(host)
+	w.cutting[host]++
+	defer func() { w.cutting[host]-- }()
 	if !wait.For(ctx, w.dice.between(0, time.Second)) {
 		return ctx.Err()
 	}
@@ -104,6 +108,11 @@ func (s switches) PowerOff(ctx context.Context, host string) error {
 	h.powerOff()
 	delete(w.hung, host)
 	return s.ReadStatus(ctx, host)
+}
+
+// fenceMayLift reports whether the hold is a fence's own cordon, and its fence agent has ended.
+func (w *world) fenceMayLift(host string, hold fleet.Hold) bool {
+	return hold.Owner == "the fence agent" && w.cutting[host] == 0
 }
 
 func (w *world) noteFence(host, what string) {

@@ -112,7 +112,7 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 		}
 		held := heldHostOf(old.Name, hold)
 		w.note("%s is no longer held by %v", old.Name, hold)
-		if !w.mayLift(held) && !w.rolloutMayLift(held) {
+		if !w.mayLift(held) && !w.rolloutMayLift(held) && !w.fenceMayLift(old.Name, hold) {
 			w.fail(ruleHolds, "%s is no longer held by %v, which no operator has ended", old.Name, hold)
 		}
 		delete(w.heldSince, held)
