@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -28,6 +29,7 @@ const (
 const (
 	typeCall           = 0
 	typeReply          = 1
+	typeMessage        = 2
 	typeCallWithFiles  = 4
 	typeReplyWithFiles = 5
 
@@ -114,6 +116,7 @@ func (c *cursor) text() []byte { return c.take(uint64(c.number())) }
 type link struct {
 	*net.UnixConn
 	writing sync.Mutex
+	holder  *os.File // the pipe to another process that has the connection, if any
 }
 
 // read never reads ahead, since each descriptor comes with a byte of its own after the message.
@@ -166,6 +169,7 @@ func (l *link) write(f *frame) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	defer f.closeFiles()
+	defer l.announce(f)()
 	head, _ := binary.Append(nil, binary.BigEndian, f.header) // of plain numbers, so it cannot fail
 	_, err := (&net.Buffers{head, f.body}).WriteTo(l.UnixConn)
 	for _, fd := range f.files {

@@ -31,6 +31,7 @@ func TestEachCallHasItsEffectAndItsDomain(t *testing.T) {
 		want                     effect
 	}{
 		{"dumpxml", remoteProgram, 14, typeCall, domain, harmless},
+		{"a save with parameters", remoteProgram, 440, typeCall, domain, savesMemory},
 		{"a call of a later libvirt", remoteProgram, 9999, typeCall, domain, switchesImages},
 		{"a revert", remoteProgram, 192, typeCall, slices.Concat(xdrText("monday"), domain), switchesImages},
 		{"a definition", remoteProgram, 350, typeCall, xdrText(oddXML), edits},

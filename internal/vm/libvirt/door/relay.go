@@ -1,13 +1,11 @@
 package door
 
 import (
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -24,7 +22,7 @@ type session struct {
 	slots   chan struct{} // one for each guarded call
 	waiting sync.Map      // a channel for the reply to each of those, by serial
 	hungUp  chan struct{} // closed once the daemon has
-	anchor  *os.Process   // see outlastDoor
+	holder  *os.Process   // see tie.go
 }
 
 func (d *door) relay(conn *net.UnixConn) {
@@ -72,17 +70,14 @@ func (s *session) connect() (first *frame, err error) {
 
 func (s *session) hangUp() {
 	s.daemon.Close()
-	if s.anchor != nil {
-		s.anchor.Kill()
-		_, _ = s.anchor.Wait() // it was killed
-	}
+	s.untie()
 }
 
 // takeIfGuarded reports whether a call is one that guard sees to. That happens beside the client's
 // other calls, which must not wait for it.
 func (s *session) takeIfGuarded(call *frame) bool {
-	if tiesDomainToClient(call) && s.anchor == nil {
-		if err := s.outlastDoor(); err != nil {
+	if tiesDomainToClient(call) && s.holder == nil {
+		if err := s.tie(); err != nil {
 			slog.Warn("a domain will end if the door dies", "error", err)
 		}
 	}
@@ -136,24 +131,6 @@ func (s *session) passReplies() {
 	close(s.hungUp)
 	awaitWhile(lastReplyTimeout, func() bool { return len(s.slots) > 0 })
 	s.client.Close()
-}
-
-// outlastDoor gives the connection to the daemon to a process that ends with the client. So the
-// door's death does not destroy a domain that was started with --autodestroy.
-func (s *session) outlastDoor() error {
-	raw, err := s.daemon.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var pid int
-	argv := []string{"sh", "-c", fmt.Sprintf("trap '' TERM; exec tail --pid=%d -f /dev/null", s.peer.Pid)}
-	_ = raw.Control(func(fd uintptr) { // an os.File would make the connection block
-		pid, err = syscall.ForkExec("/bin/sh", argv, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2, fd}})
-	})
-	if pid > 0 {
-		s.anchor, err = os.FindProcess(pid)
-	}
-	return err
 }
 
 // awaitWhile returns false if the condition still holds after the limit.

@@ -40,9 +40,15 @@ const (
 	// lastReplyTimeout is how long a connection stays open for guarded calls, after one side has left.
 	lastReplyTimeout = 5 * time.Second
 
+	// pongInterval is half of the shortest keepalive_interval that libvirtd can be given.
+	pongInterval = 500 * time.Millisecond
+
 	// guardedAtOnce is for one connection. libvirt works on five of its calls at a time.
 	guardedAtOnce = 32
 )
 
 // streamFrameBytes is the most that libvirt puts in one message of a stream.
 const streamFrameBytes = 256 << 10
+
+// wholeFrameBytes is a size that the kernel takes whole or not at all. Its limit is half of a socket's buffer, and about 32 KiB at most.
+const wholeFrameBytes = 2 << 10
