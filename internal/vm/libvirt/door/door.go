@@ -28,12 +28,15 @@ import (
 
 const processName = "ferry-door"
 
-// The binary becomes a door if it is run as `ferry-door DAEMON MARKERS`, with a listener as file 3.
+// A door and its restart loop have these files. The loop reads the binary from the one between them.
+const listenerFile, lifelineFile = 3, 5
+
+// The binary becomes a door if it is run as `ferry-door DAEMON MARKERS SOCKET`.
 func init() {
-	if len(os.Args) != 3 || os.Args[0] != processName {
+	if len(os.Args) != 4 || os.Args[0] != processName {
 		return
 	}
-	if err := run(libvirt.Daemon(os.Args[1]), libvirt.Markers(os.Args[2])); err != nil {
+	if err := run(libvirt.Daemon(os.Args[1]), libvirt.Markers(os.Args[2]), os.Args[3]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -50,16 +53,17 @@ type door struct {
 }
 
 // run returns once a newer door has replaced this one, or SIGTERM has come, and the last client has left.
-func run(daemon libvirt.Daemon, markers libvirt.Markers) error {
+func run(daemon libvirt.Daemon, markers libvirt.Markers, socket string) error {
 	_ = os.WriteFile("/proc/self/comm", []byte(processName), 0) // only for ps
 	_ = oom.SetScore(os.Getpid(), oom.NeverKilled)              // it takes CAP_SYS_RESOURCE
-	inherited := os.NewFile(3, "listener")
+	unix.CloseOnExec(lifelineFile)
+	inherited := os.NewFile(listenerFile, "listener")
 	listener, err := net.FileListener(inherited)
 	if err := errors.Join(err, inherited.Close()); err != nil {
 		return err
 	}
 	adoptions := libvirt.AdoptionsOf(daemon, markers)
-	d := &door{daemon, daemon.Door(), adoptions, libvirt.Recorder{Daemon: daemon, Markers: markers, Adoptions: adoptions}, listener.Addr().String()}
+	d := &door{daemon, daemon.Door(), adoptions, libvirt.Recorder{Daemon: daemon, Markers: markers, Adoptions: adoptions}, socket}
 	ctx, _ := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	standing, retire := context.WithCancel(context.Background())
 	go func() {
@@ -70,12 +74,16 @@ func run(daemon libvirt.Daemon, markers libvirt.Markers) error {
 	return nil
 }
 
-// serve accepts clients until standing has ended and no more come, and then waits for them to leave.
+// serve accepts clients until standing has ended and no more come, and then waits for them to leave. They
+// may never stop coming if the next door has the same listener.
 func (d *door) serve(standing context.Context, listener *net.UnixListener) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
-	for {
+	for stood := time.Now(); time.Since(stood) < stopTimeout || standing.Err() == nil; {
 		isLastRound := standing.Err() != nil
+		if !isLastRound {
+			stood = time.Now()
+		}
 		_ = listener.SetDeadline(time.Now().Add(lookInterval)) // it is open
 		switch client, err := listener.AcceptUnix(); {
 		case err == nil:

@@ -83,7 +83,11 @@ func (d *door) takePlace() error {
 		return errors.Join(err, d.givePlaceBack())
 	}
 	entrance := d.daemon.Entrance()
-	if _, err := os.Lstat(entrance); err != nil || guestfile.IsSame(entrance, d.socket) {
+	if _, err := os.Lstat(entrance); err != nil {
+		return nil
+	}
+	if guestfile.IsSame(entrance, d.socket) {
+		d.removeOlderSockets()
 		return nil
 	}
 	if !d.files.StandsAt(entrance) {
@@ -100,12 +104,16 @@ func (d *door) takePlace() error {
 	if err := d.exchange(d.socket, entrance); err != nil {
 		return err
 	}
+	d.removeOlderSockets()
+	return nil
+}
+
+func (d *door) removeOlderSockets() {
 	for _, old := range d.files.Sockets() {
 		if old < d.socket {
 			os.Remove(old)
 		}
 	}
-	return nil
 }
 
 func (d *door) givePlaceBack() error {
