@@ -81,10 +81,14 @@ func (c *Copy) checkNotFrozen(ctx context.Context, newAttempt bool) error {
 // thawOnArrival thaws a guest that has come here frozen. The backup's own thaw fails on the old
 // host, so the backup knows that it was cut short. A guest that has come paused is asked once it runs.
 func (c *Copy) thawOnArrival() {
-	for until := time.Now().Add(thawTimeout); time.Now().Before(until); {
+	var doubtedAt time.Time
+	ask := func(daemon *libvirt.Conn, domain virt.Domain) error {
+		return c.thawIfFrozen(daemon, domain, &doubtedAt)
+	}
+	for until := time.Now().Add(thawTimeout); time.Now().Before(until) || time.Since(doubtedAt) < freezePatience+thawTimeout; {
 		if suspended, _ := c.Suspended(); suspended {
 			until = time.Now().Add(thawTimeout)
-		} else if c.config.Daemon.RunsGuestAgent(c.spec.Name) && c.config.withDaemon(c.ctx, c.spec, c.thawIfFrozen) == nil {
+		} else if c.config.Daemon.RunsGuestAgent(c.spec.Name) && c.config.withDaemon(c.ctx, c.spec, ask) == nil {
 			return
 		}
 		if !wait.For(c.ctx, tendInterval) {
@@ -95,7 +99,9 @@ func (c *Copy) thawOnArrival() {
 
 // thawIfFrozen fails unless the guest runs, and no longer has a freeze of its last host's. A frozen guest
 // refuses another freeze, so one that has succeeded here shows that it has none.
-func (c *Copy) thawIfFrozen(daemon *libvirt.Conn, domain virt.Domain) error {
+//
+// With a way round the door, nothing shows on which host a freeze was made. It then gets a backup's time to end, from doubtedAt.
+func (c *Copy) thawIfFrozen(daemon *libvirt.Conn, domain virt.Domain, doubtedAt *time.Time) error {
 	if status, err := daemon.Status(domain); err != nil || status != libvirt.Running {
 		return cmp.Or(err, errors.New("the guest does not run yet"))
 	}
@@ -108,6 +114,12 @@ func (c *Copy) thawIfFrozen(daemon *libvirt.Conn, domain virt.Domain) error {
 		return nil
 	}
 	frozen, err := daemon.IsFrozen(domain)
+	if frozen && doubtedAt.IsZero() && c.config.Daemon.Gap() != "" {
+		*doubtedAt = time.Now()
+	}
+	if frozen && time.Since(*doubtedAt) < freezePatience {
+		return errors.New("a backup may have frozen the guest here")
+	}
 	if frozen {
 		_, err = daemon.DomainFsthaw(domain, nil, 0)
 		slog.Warn("a guest has arrived with frozen file systems, and is thawed; repeat its backup", "vm", domain.Name, "error", err)
