@@ -32,8 +32,8 @@ Only the first option of each row was built. The others were considered.
 | What if the ledger is out of reach? | The door deletes the image log, or the note of edits beside it, which the next host reads anyway. It refuses only if that fails too. | The review refused every change. That stops a backup's snapshot whenever an agent restarts. |
 | How does an intent end? | It is a random token, and a saved definition names the last one that it includes. After libvirt's answer the agent adds a hash of the domain's files, so a failed or idle command costs no refusal. | Holding the reply until a controller has saved the definition would add up to three seconds to each command, by the intervals of the pulse and the visits. |
 | What happens in a handover? | The door counts each suspend in a file, and the keeper reads the count once the guest is sent. A later suspend waits. A destroy goes on at once, but is confirmed only if the guest has not left. | A lock that the keeper takes for the pause dies with the keeper, and a command that waits for libvirt's job would hold it against the move. |
-| What if the door dies? | A shell loop holds the listener and starts the next, so new clients only wait. A client that has tied a domain to its connection (`--autodestroy`) gets a process that holds that connection too. | A unit of systemd's alone would not cover a host without systemd, such as a lab's. `ferry-door.service` only starts the first door of a boot. |
-| How is it upgraded? | Each agent starts its own door. The earlier one serves its clients until they leave. | Restarting it would cut `virsh migrate` and consoles. |
+| What if the door dies? | A shell loop holds the listener and starts the next, so new clients only wait. A client that has tied a domain to its connection (`--autodestroy`) gets a process that holds that connection too, and [keeps it alive](bugs/bug-2008-the-doors-death-destroys-a-domain.md). | A unit of systemd's alone would not cover a host without systemd, such as a lab's. `ferry-door.service` only starts the first door of a boot. |
+| How is it upgraded? | Each agent starts its own door, [at the same socket](bugs/bug-2028-a-mounted-socket.md). The earlier one serves its clients until they leave. | Restarting it would cut `virsh migrate` and consoles. |
 
 ## What the exchange costs
 

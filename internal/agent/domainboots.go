@@ -27,6 +27,9 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		if err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term); err == nil {
 			err = a.vms.HoldBack(ctx, record.VM.Spec)
 		}
+		if err == nil && req.Msg.OfferedDisks == "" { // a start by hand takes no definition from here
+			err = a.domains.BeginLeaving(ctx, record.VM.Spec)
+		}
 	}
 	if err != nil {
 		return reply[agentv1.ShowDefinitionResponse](nil, err)

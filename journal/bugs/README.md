@@ -587,3 +587,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2131: an evacuation that was cut short boots a guest that has shut itself down](bug-2131-an-evacuation-stays-under-way.md) | Fixed, but for a guest that does so before any leader sees its boot. |
 | [Bug 2132: a new leader forgets a host's clone, and other calls reach it](bug-2132-a-forgotten-clone.md) | Fixed, once the clone is known. |
 | [Bug 2133: a host is removed before a standby has put its VMs back](bug-2133-a-removal-before-the-standbys-import.md) | Fixed. |
+| [Bug 2005: a boot on another host drops the edits that the old host confirms](bug-2005-edits-during-a-boot-elsewhere.md) | Fixed, but in part round the door. |
+| [Bug 2007: the door takes a call that saves memory for harmless](bug-2007-a-save-taken-for-harmless.md) | Fixed. |
+| [Bug 2008: the door's death destroys a domain that was started with `--autodestroy`](bug-2008-the-doors-death-destroys-a-domain.md) | Fixed, but not within a large message. |
+| [Bug 2017: a guest lands in the VLAN of a domain that has ended](bug-2017-the-port-of-another-domain.md) | Fixed, but for one kind of boot. |
+| [Bug 2028: an agent's restart cuts off a container that has mounted libvirt's socket](bug-2028-a-mounted-socket.md) | Fixed. |
+| [Bug 2038: `virsh destroy` on a move's destination succeeds, and the guest runs on](bug-2038-a-destroy-on-the-destination.md) | Fixed. |
+| [Bug 2120: a domain that was undefined and then destroyed boots again](bug-2120-undefined-and-then-destroyed.md) | Fixed, if the door hears of it. |
+| [Bug 2121: Ferry thaws a freeze that a backup has made round the new host's door](bug-2121-a-freeze-round-the-door.md) | Fixed for a freeze of up to two minutes. |

@@ -41,7 +41,7 @@ func (c *Copy) Arrive(move fleet.Move, offer libvirt.Offer) (receiving *Receivin
 		return nil, err
 	}
 	offered := movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent, Ports: offer.Origin.Ports}
-	if len(offer.Origin.Ports) > 0 { // a TAP exists only after prepare, so the hook's word must do
+	if len(offer.Origin.Ports)+len(offer.Origin.NamedTAPs) > 0 { // a TAP exists only after prepare, so the hook's word must do
 		_, provided, err := c.config.Hook.Check(c.ctx, hookMove(c.spec, move), offered)
 		if err != nil {
 			return nil, err

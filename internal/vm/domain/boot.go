@@ -205,6 +205,9 @@ func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm 
 	reception.Coming, reception.Rules.GuestDirs = p.LocalFiles, slices.Concat(c.Arrivals.GuestDirs, p.LocalFiles)
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) error {
 		text, err := c.admitBoot(daemon, reception, vm, p)
+		if err == nil && move.From != move.To { // only here, since the move hook's prepare may make a port
+			err = p.Origin.CheckNoOldPorts(text)
+		}
 		if err == nil && reception.SavedAtShutdown {
 			return daemon.CheckWhatSourceLacks(text, p.Origin.Surroundings, coming)
 		}
@@ -297,6 +300,7 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 		installing.Lock()
 		defer installing.Unlock()
 	}
+	defer c.Daemon.Door().BeginInstalling(vm.Domain.UUID)()
 	var text string
 	define := func(p libvirt.Portable) (err error) {
 		if text, err = c.admitBoot(daemon, c.NewReception(), vm, p); err != nil {

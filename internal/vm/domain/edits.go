@@ -1,8 +1,10 @@
 package domain
 
 import (
+	"context"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -19,4 +21,9 @@ func (k *domainKeeper) witnessEdits() {
 		edits.Look(adoptions, domain)
 		images.Look(n.Config.Daemon, adoptions, domain)
 	}
+}
+
+// BeginLeaving is for a held domain whose definition is about to be read for a boot, which may be on another host.
+func (c Config) BeginLeaving(ctx context.Context, vm fleet.Spec) error {
+	return c.Adoptions().BeginLeaving(ctx, c.Daemon, markerOf(vm))
 }

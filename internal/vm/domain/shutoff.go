@@ -110,9 +110,19 @@ func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path stri
 		a.ShutOff = a.ShutOff.Edited(edited.Persistent, provided)
 	}
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		_, err := c.admitShutOff(ctx, daemon, domain, a, find)
-		return err
+		text, err := c.admitShutOff(ctx, daemon, domain, a, find)
+		if err != nil {
+			return err
+		}
+		return a.ShutOff.Origin.CheckNoOldPorts(text)
 	})
+}
+
+// admitPrepared is AdmitShutOff after the move hook's prepare, which may have made the domain's ports.
+func (c Config) admitPrepared(ctx context.Context, a Arrival, edited movehook.Definitions, find func(string) string) error {
+	a.ShutOff, c.Hook = a.ShutOff.Edited(edited.Persistent, nil), nil
+	a.ShutOff.Origin.NamedTAPs = nil
+	return c.AdmitShutOff(ctx, a, find)
 }
 
 // forHook returns the vetted definition to give the move hook. It does not check the domain's
@@ -162,10 +172,7 @@ func (c Config) PrepareShutOff(ctx context.Context, a Arrival, find func(path st
 	if err != nil {
 		return err
 	}
-	return c.Hook.Prepare(ctx, a.hookMove(), offered, func(edited movehook.Definitions) error {
-		a.ShutOff, c.Hook = a.ShutOff.Edited(edited.Persistent, nil), nil
-		return c.AdmitShutOff(ctx, a, find)
-	})
+	return c.Hook.Prepare(ctx, a.hookMove(), offered, func(edited movehook.Definitions) error { return c.admitPrepared(ctx, a, edited, find) })
 }
 
 // CheckPrepared repeats the checks of PrepareShutOff, just before the copied disks become the true ones.
@@ -174,8 +181,7 @@ func (c Config) CheckPrepared(ctx context.Context, a Arrival, find func(path str
 	if err != nil {
 		return err
 	}
-	a.ShutOff, c.Hook = a.ShutOff.Edited(edited.Persistent, nil), nil
-	return c.AdmitShutOff(ctx, a, find)
+	return c.admitPrepared(ctx, a, edited, find)
 }
 
 // Uses is libvirt.Conn.Uses. It includes each adopted transient domain that has ended, unless that hasLeft.
@@ -249,6 +255,7 @@ func (c Config) define(ctx context.Context, a Arrival) error {
 	if err != nil {
 		return err
 	}
+	defer c.Daemon.Door().BeginInstalling(a.VM.Domain.UUID)()
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		text, err := c.admitShutOff(ctx, daemon, domain, a, atItsPath)
 		if err == nil {

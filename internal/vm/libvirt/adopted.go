@@ -64,6 +64,7 @@ func (a Adoptions) IsConfirmed(id string) bool {
 
 // Confirm lets the domain start until the host next boots.
 func (a Adoptions) Confirm(domain Marker) error {
+	a.endLeaving(domain)
 	if a.IsConfirmed(domain.UUID) {
 		return nil
 	}
@@ -103,7 +104,10 @@ func (a Adoptions) TakeDeferred(id string) bool {
 
 // Remove leaves the domain to libvirt alone.
 func (a Adoptions) Remove(id string) error {
+	adoption, _ := a.Find(id)
+	defer a.endLeaving(Marker{Name: adoption.Name, UUID: id}) // last, so that a change which has waited finds the domain gone
 	a.TakeDeferred(id)
+	a.NoteUndefined(id, false)
 	if err := removeImageLog(a.imageLog(id), nil); err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (n Needs) Edited(running, persistent string, provided []string) Needs {
 func (s ShutOff) Edited(definition string, provided []string) ShutOff {
 	s.Origin = Offer{Persistent: s.Definition, Origin: s.Origin}.Edited("", definition).Origin
 	s.Origin.forget(provided)
-	s.Definition = definition
+	s.Origin, s.Definition = s.Origin.WithoutPorts(provided), definition
 	return s
 }
 

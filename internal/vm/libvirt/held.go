@@ -38,6 +38,7 @@ func (c *Conn) Hold(domain virt.Domain) error {
 		if found, err := os.Lstat(bar); err != nil || !found.IsDir() {
 			return ErrEdited // at this moment
 		}
+		_ = os.Chmod(bar, 0o700) // so that it is no longer a leavingBar
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) { // the daemon may keep its definitions elsewhere
 		return err
 	}

@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -83,6 +84,9 @@ type Origin struct {
 	// Ports and Learners are what the host has plugged and learned for the interfaces of a running domain.
 	Ports    []Port    `json:"ports,omitzero"`
 	Learners []Learner `json:"learners,omitzero"`
+
+	// NamedTAPs are known even while the domain is shut off.
+	NamedTAPs []NamedTAP `json:"named_taps,omitzero"`
 }
 
 // originOf takes the address of this host's agent.
@@ -100,6 +104,7 @@ func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persisten
 		return o, err
 	}
 	o.barOlderAgents()
+	o.NamedTAPs = namedTAPsOf(cmp.Or(running, persistent))
 	if o.AutostartOnce, err = once.get(c, domain); err != nil || running == "" {
 		return o, err
 	}

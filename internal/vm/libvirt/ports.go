@@ -92,9 +92,11 @@ func findPort(card Interface) (port Port, connected bool, err error) {
 
 // WithoutPorts returns the origin less the ports that a move hook provides, by their TAPs' names or their MACs.
 func (o Origin) WithoutPorts(provided []string) Origin {
-	o.Ports = slices.DeleteFunc(slices.Clone(o.Ports), func(p Port) bool {
-		return slices.Contains(provided, p.Device) || slices.Contains(provided, p.MAC.String())
-	})
+	isProvided := func(device string, mac fleet.MAC) bool {
+		return slices.Contains(provided, device) || slices.Contains(provided, mac.String())
+	}
+	o.Ports = slices.DeleteFunc(slices.Clone(o.Ports), func(p Port) bool { return isProvided(p.Device, p.MAC) })
+	o.NamedTAPs = slices.DeleteFunc(slices.Clone(o.NamedTAPs), func(t NamedTAP) bool { return isProvided(t.Device, t.MAC) })
 	return o
 }
 
@@ -150,6 +152,19 @@ func (c *Conn) PlugPorts(domain virt.Domain, ports []Port) error {
 }
 
 func (p Port) plug(device string) error {
+	switches, err := ovs.Read()
+	if err != nil {
+		return err
+	}
+	if old, found := switches.Find(device); found {
+		if !old.Plain && !vet.IsNamedByLibvirt(device) {
+			return nil // a hook of libvirt's has plugged it, since CheckNoOldPorts has passed
+		}
+		// A port that has outlived an earlier device may be in another bridge, or never take up the new one.
+		if err := ovs.Unplug(old); err != nil {
+			return err
+		}
+	}
 	link, linkErr := netlink.LinkByName(device)
 	bridge, bridgeErr := netlink.LinkByName(p.Bridge)
 	switch err := errors.Join(linkErr, bridgeErr); {

@@ -122,7 +122,7 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 		c.checkOwnsVariables(offer.Running, offer.Persistent),
 		filesErr,
 		surroundingsErr,
-		checkPorts(offer.Running, offer.Origin.Ports),
+		cmp.Or(checkPorts(offer.Running, offer.Origin.Ports), offer.Origin.CheckNoOldPorts(offer.Running)),
 		c.daemon.checkNoOldLease(offer.Running, offer.Origin.Learners),
 		c.checkClaims(r.Rules, claimed, r.planned),
 	)

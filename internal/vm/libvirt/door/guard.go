@@ -3,7 +3,6 @@ package door
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -73,18 +72,6 @@ func (g guardedCall) refuseInHandover() *frame {
 	return g.refuse("Ferry is handing %s over to another host; see `ferry vm list %[1]s`, and repeat the command where it is then", g.domain.Name)
 }
 
-// beginChange waits while Ferry bars the domain's changes, and fails with EWOULDBLOCK if that lasts.
-func (g guardedCall) beginChange() (changing *os.File, err error) {
-	awaitWhile(handoverTimeout, func() bool {
-		if changing, err = g.files.BeginChange(g.domain.UUID); g.isOwedRecords() && !takesXML(g.call) { // a definition changes no record
-			changing.Close()
-			err = unix.EWOULDBLOCK
-		}
-		return errors.Is(err, unix.EWOULDBLOCK)
-	})
-	return changing, err
-}
-
 // change forwards a call only once the domain's saved definition has stopped counting as its latest.
 func (g guardedCall) change(forward func() *frame) *frame {
 	if !g.awaitHandover() {
@@ -101,6 +88,9 @@ func (g guardedCall) change(forward func() *frame) *frame {
 	if g.hasLeft() {
 		return g.refuseInHandover()
 	}
+	if owner := g.findHeir(); owner != "" {
+		return g.refuse("%s is now a domain of %s, and Ferry is about to remove this host's definition; repeat the command there", g.domain.Name, owner)
+	}
 	switches := g.effect == switchesImages
 	errIntent := g.intend()
 	if errIntent != nil && !g.adoptions.Stays(g.domain.UUID) {
@@ -113,7 +103,10 @@ func (g guardedCall) change(forward func() *frame) *frame {
 	}
 	answer := g.noteImagesAround(func() *frame {
 		answer := forward()
-		if answer != nil && answer.Status == statusOK && g.mayBeDropped() {
+		if answer == nil || answer.Status != statusOK {
+			return answer
+		}
+		if g.adoptions.NoteUndefined(g.domain.UUID, g.deletes()); g.mayBeDropped() {
 			answer = g.refuse("Ferry is moving %s, so this change may not last; see `ferry vm list %[1]s`, and repeat the command where it is once it has moved", g.domain.Name)
 		}
 		return answer
@@ -211,9 +204,13 @@ func (g guardedCall) shutDown(forward func() *frame) *frame {
 // end. But it confirms the call only if the guest has ended, and not just a copy that it has left.
 func (g guardedCall) destroy(forward func() *frame) *frame {
 	phase := g.daemon.Phase(g.domain.Name)
+	isStaged := phase == "" && g.isStaged()
 	answer := forward()
-	if phase == "" || answer == nil || answer.Status != statusOK {
+	if phase == "" && !isStaged || answer == nil || answer.Status != statusOK {
 		return answer
+	}
+	if isStaged {
+		return g.refuse("Ferry was moving %s to this host, so only that copy has been destroyed, and the guest may run on; see `ferry vm list %[1]s`, and repeat the command where it is", g.domain.Name)
 	}
 	limit := intentTimeout
 	if phase == libvirt.Performed {

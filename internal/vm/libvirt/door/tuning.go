@@ -40,6 +40,9 @@ const (
 	// lastReplyTimeout is how long a connection stays open for guarded calls, after one side has left.
 	lastReplyTimeout = 5 * time.Second
 
+	// heirTimeout is how long the change of a held domain waits to hear whose the domain is.
+	heirTimeout = time.Second
+
 	// pongInterval is half of the shortest keepalive_interval that libvirtd can be given.
 	pongInterval = 500 * time.Millisecond
 

@@ -19,6 +19,7 @@ func (d Domain) prepare() error {
 			return err
 		}
 	}
+	d.Adoptions.NoteUndefined(d.UUID, false)
 	return d.Adoptions.EndImageLog(d.UUID)
 }
 

@@ -158,23 +158,15 @@ func (all Interfaces) UplinksOf(bridge string, leadsOff func(Interface) bool) (u
 	return u
 }
 
-// Plug adds a device to a bridge as a plain port, which lasts until the host reboots. It leaves a
-// port of that name alone if somebody has set it up otherwise.
+// Plug adds a device to a bridge as a plain port, which lasts until the host reboots.
 func Plug(bridge, device string) error {
-	all, err := Read()
-	if err != nil {
-		return err
-	}
-	if old, found := all.Find(device); found {
-		if !old.Plain {
-			return nil
-		}
-		// A port that has outlived an earlier device may be in another bridge, or never take up the new one.
-		if _, err := vsctl("--", "del-port", old.Bridge, device); err != nil {
-			return err
-		}
-	}
-	_, err = vsctl("--", "add-port", bridge, device, "other_config:transient=true")
+	_, err := vsctl("--", "add-port", bridge, device, "other_config:transient=true")
+	return err
+}
+
+// Unplug deletes an interface's port.
+func Unplug(i Interface) error {
+	_, err := vsctl("--", "del-port", i.Bridge, i.Name)
 	return err
 }
 
