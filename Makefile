@@ -64,7 +64,7 @@ unit:
 
 # simulation plays a few seconds of docs/simulation.md.
 simulation:
-	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted|TestADeadlineIncludesTheWait|TestARackIsNotSafe|TestNoVerdictBecomesBetter|TestADrainThatHasEmptied|TestAnyLeaderFinishes|TestARolloutKeepsItsWindows|TestAnExtendedJob'
+	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted|TestADeadlineIncludesTheWait|TestARackIsNotSafe|TestNoVerdictBecomesBetter|TestADrainThatHasEmptied|TestAnyLeaderFinishes|TestARolloutKeepsItsWindows|TestAnExtendedJob|TestARackStaysClosedUnderACommandThatIts'
 
 # test runs every unit test, and covers every promise on real labs. It needs root, and
 # installs the Debian packages that the tests need.

@@ -112,7 +112,6 @@ func TestTheRunbookForPatchingTheFleet(t *testing.T) {
 	must.Do(t, first.Process.Kill())
 	must.Do(t, second.Process.Kill())
 	_, _ = first.Wait(), second.Wait()
-	must.Do(t, os.Remove(script.file("wait.r2")))
 	if r := l.try(order...); r.code != 1 || !strings.Contains(r.stdout, "it stays closed until ferry undrain r2") {
 		t.Fatal(r)
 	}
@@ -124,8 +123,11 @@ func TestTheRunbookForPatchingTheFleet(t *testing.T) {
 
 	// A second rollout finishes that rack with no terminal, once the operator has seen the command end.
 	l.expect(3, "rollout r2 --run true", "ferry undrain r2")
+	l.expect(3, "undrain r2", "--command-ended")
+	l.expect(3, "undrain r2 --return --dry-run", "--command-ended")
+	must.Do(t, os.Remove(script.file("wait.r2")))
 	l.eventually("the command has ended", func() bool { _, err := os.Stat(script.file("ended.r2")); return err == nil })
-	l.ferry("undrain", "r2")
+	l.eventually("r2 has rebooted, and may be reopened", func() bool { return l.try("undrain", "r2").code == 0 })
 	l.eventually("r2 can be drained", func() bool { return l.try("rollout", "r2", "--dry-run").code == 0 })
 	l.ferry("rollout", "r2", "--id", "rest", "--detach", "--run", script.command(t))
 	l.eventuallySays("status --rollouts", "rollout rest is done")

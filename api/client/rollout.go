@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,7 +26,7 @@ type Attendant struct {
 	// Run is the command, or nil to only watch. It is called for several racks at once.
 	Run func(rack, claim string, hosts []string) error
 
-	// Progress is called with each state of the rollout, unless it is nil.
+	// Progress is called with the states of the rollout in turn, unless it is nil. It misses some if it is slow.
 	Progress func(*ferryv1.Rollout)
 }
 
@@ -40,6 +41,8 @@ type claim struct {
 func (a Attendant) Attend(ctx context.Context, rollout *ferryv1.Rollout) (*ferryv1.Rollout, error) {
 	claims := map[string]claim{} // by rack
 	changed := make(chan struct{}, 1)
+	show, awaitShown := a.showProgress()
+	defer awaitShown()
 	for heard := time.Now(); ; {
 		calls := ctx
 		if len(claims) > 0 {
@@ -50,9 +53,8 @@ func (a Attendant) Attend(ctx context.Context, rollout *ferryv1.Rollout) (*ferry
 		running := a.releaseEnded(calls, claims, err == nil)
 		cancel()
 		if err == nil {
-			if rollout, heard = latest, time.Now(); a.Progress != nil {
-				a.Progress(rollout)
-			}
+			rollout, heard = latest, time.Now()
+			show(rollout)
 		}
 
 		// The rollout outlives any spell without a leader, so only its deadline or an interruption ends the wait for one.
@@ -87,6 +89,31 @@ func (a Attendant) Attend(ctx context.Context, rollout *ferryv1.Rollout) (*ferry
 		case <-time.After(rolloutPollInterval):
 		}
 	}
+}
+
+// showProgress calls Progress from a goroutine of its own, so that a screen which is paused, or a pipe
+// which nobody reads, keeps no claim from being renewed. Show never waits.
+func (a Attendant) showProgress() (show func(*ferryv1.Rollout), awaitShown func()) {
+	if a.Progress == nil {
+		return func(*ferryv1.Rollout) {}, func() {}
+	}
+	unshown := make(chan *ferryv1.Rollout, mostUnshown)
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for rollout := range unshown {
+			a.Progress(rollout)
+		}
+	})
+	show = func(rollout *ferryv1.Rollout) {
+		if len(unshown) == cap(unshown) {
+			select {
+			case <-unshown:
+			default:
+			}
+		}
+		unshown <- rollout
+	}
+	return show, func() { close(unshown); showing.Wait() }
 }
 
 // refresh reads the rollout, and renews the claims. If the store has begun again, it first offers the

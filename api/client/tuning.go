@@ -24,6 +24,9 @@ const (
 	rolloutPollInterval = 250 * time.Millisecond
 	rolloutCallTimeout  = 10 * time.Second
 
+	// mostUnshown is how many states of a rollout wait for a slow screen, before the oldest is dropped. It is a guess.
+	mostUnshown = 8
+
 	// claimTimeout leaves a busy controller ample time to check a rack. It is a guess.
 	claimTimeout = 2 * time.Minute
 

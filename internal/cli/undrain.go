@@ -28,7 +28,11 @@ it first left. A VM whose home is still held stays where it is. A return is plan
 drain is, and takes the same flags. If it is refused, the hosts stay closed.
 
 With --return --prepare or --return --at, the hosts stay closed to all other VMs until
-the moves begin. They are no longer safe to power off, since memory is copied to them.`,
+the moves begin. They are no longer safe to power off, since memory is copied to them.
+
+A rack that has had a rollout's command stays closed until that command has failed, or
+its hosts have rebooted. If neither will happen, make sure that the command has ended,
+and give --command-ended.`,
 		Example: `  ferry undrain r0 --return --bandwidth 20Gbit
   ferry undrain r0 --return --at 02:00 --detach`,
 		Args: cobra.ExactArgs(1),
@@ -36,9 +40,15 @@ the moves begin. They are no longer safe to power off, since memory is copied to
 	// --return restores the placement from before the drain. It is off because each VM is silent once more. Turn it on
 	// if VMs' homes matter, or the other racks are too full. The gain was not measured. See journal/maintenance.md.
 	bringHome := cmd.Flags().Bool("return", false, "move the drained VMs back to their homes")
+	// --command-ended is off because a command that is still running would reboot the hosts under their VMs. Turn it on if
+	// its terminal is gone for good, or no reboot will come. See journal/bugs/bug-2012-a-rack-reopens-under-its-command.md.
+	commandEnded := cmd.Flags().Bool("command-ended", false, "you have made sure that a rollout's command has ended there, and that no reboot is to come")
 	order := orderFlags(cmd)
 	order.windowFlags(cmd)
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
+		if *bringHome && *commandEnded {
+			return badInput(fmt.Errorf("--command-ended reopens the hosts at once; run ferry undrain %s --command-ended, and then ferry undrain %[1]s --return", args[0]))
+		}
 		if *bringHome {
 			order.ReturnTo = args[0]
 			return c.run(ctx, order)
@@ -53,16 +63,16 @@ the moves begin. They are no longer safe to power off, since memory is copied to
 				fmt.Fprintf(w, "the rollout reopens %s once its command has ended, and the hosts are back\n", args[0])
 			})
 		}
-		return c.undrain(ctx, args[0])
+		return c.undrain(ctx, args[0], *commandEnded)
 	})
 }
 
-func (c *console) undrain(ctx context.Context, place string) error {
+func (c *console) undrain(ctx context.Context, place string, commandEnded bool) error {
 	before, err := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
 	if err != nil {
 		return err
 	}
-	done, err := c.Undrain(ctx, &ferryv1.UndrainRequest{Place: place})
+	done, err := c.Undrain(ctx, &ferryv1.UndrainRequest{Place: place, CommandEnded: commandEnded})
 	if err != nil {
 		return err
 	}

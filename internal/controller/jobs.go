@@ -27,11 +27,16 @@ func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*f
 		req.Waited = durationpb.New(req.Waited.AsDuration() + time.Since(began))
 	}
 	if order := req.GetOrder(); order != nil && !order.DryRun {
-		done, err := t.KeepOff(ctx, order.Places(), order.ReturnTo != "")
+		done, err := t.KeepOff(ctx, order.Places())
 		if err != nil {
 			return nil, err
 		}
 		defer done()
+	}
+	if place := req.GetOrder().GetReturnTo(); place != "" {
+		if err := t.CheckMayReopen(ctx, place, false); err != nil {
+			return nil, err
+		}
 	}
 	mayChangeSchedule := len(req.GetOrder().Places()) > 0 && !req.Order.DryRun && t.Jobs.HasFutureWindow()
 	job, err := t.Jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
@@ -44,13 +49,16 @@ func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*f
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }
 
-// Undrain ends the maintenances that hold a place, unless a rollout's command is running there.
+// Undrain ends the maintenances that hold a place, unless a rollout's command may yet act there.
 func (t *term) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*ferryv1.UndrainResponse, error) {
-	done, err := t.KeepOff(ctx, []string{req.Place}, true)
+	done, err := t.KeepOff(ctx, []string{req.Place})
 	if err != nil {
 		return nil, err
 	}
 	defer done()
+	if err := t.CheckMayReopen(ctx, req.Place, req.CommandEnded); err != nil {
+		return nil, err
+	}
 	answer, err := t.Registry.Undrain(ctx, req)
 	if err == nil && t.Jobs.HasFutureWindow() {
 		err = t.coverSchedules(ctx)

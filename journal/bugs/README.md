@@ -595,3 +595,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2038: `virsh destroy` on a move's destination succeeds, and the guest runs on](bug-2038-a-destroy-on-the-destination.md) | Fixed. |
 | [Bug 2120: a domain that was undefined and then destroyed boots again](bug-2120-undefined-and-then-destroyed.md) | Fixed, if the door hears of it. |
 | [Bug 2121: Ferry thaws a freeze that a backup has made round the new host's door](bug-2121-a-freeze-round-the-door.md) | Fixed for a freeze of up to two minutes. |
+| [Bug 2012: `undrain` reopens a rack under its overdue command](bug-2012-a-rack-reopens-under-its-command.md) | Fixed. |
+| [Bug 2013: Ctrl-S on a rollout's terminal fails a rack](bug-2013-a-paused-screen.md) | Fixed. |
+| [Bug 2140: a cancellation lets `undrain` reopen a rack before its reboot](bug-2140-a-cancel-before-the-reboot.md) | Fixed. |
+| [Bug 2141: a retry reopens a rack under the command that was given up](bug-2141-a-retry-beside-a-lost-command.md) | Fixed. |

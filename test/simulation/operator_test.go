@@ -252,8 +252,10 @@ func (w *world) pauseOrResume(d dice) {
 func (w *world) undrain(d dice) { w.undrainPlace(w.closedPlace(d, false)) }
 
 func (w *world) undrainPlace(place string) {
+	// Once no rollout is left to start a command, an operator can make sure that none runs.
+	commandEnded := w.rolloutsHaveEnded && !slices.ContainsFunc(w.campaigns, func(c *campaign) bool { return len(c.running) > 0 })
 	w.lifting(lift{place: place}, func() reply {
-		_, r := tell(w, ferryv1.FerryServiceClient.Undrain, &ferryv1.UndrainRequest{Place: place})
+		_, r := tell(w, ferryv1.FerryServiceClient.Undrain, &ferryv1.UndrainRequest{Place: place, CommandEnded: commandEnded})
 		return r
 	})
 }

@@ -46,6 +46,9 @@ func drawRollouts(seed int) script {
 	if seed >= forgottenCommandSeeds {
 		s.spread, s.steps = false, []step{{kind: &kind{do: (*world).forgetACommand}, choice: d.Uint64()}}
 	}
+	if seed >= lostCommandSeeds {
+		s.steps[0].kind = &kind{do: (*world).loseTrackOfACommand}
+	}
 	return s
 }
 
@@ -65,6 +68,8 @@ type campaign struct {
 type rolloutBook struct {
 	campaigns []*campaign
 	terminals []*terminal
+
+	rolloutsHaveEnded bool
 }
 
 func (w *world) rollOutInPeace(d dice) {
@@ -288,5 +293,6 @@ func (w *world) endRollouts() error {
 		ask(w, ferryv1.FerryServiceClient.SteerRollout, &ferryv1.SteerRolloutRequest{Id: c.Id, Action: ferryv1.SteerCancel})
 		return errors.New(c.Id + " is under way")
 	}
-	return failUnless(w.calmFor(settleTime)) // or a terminal may yet put one back
+	w.rolloutsHaveEnded = w.calmFor(settleTime) // or a terminal may yet put one back
+	return failUnless(w.rolloutsHaveEnded)
 }

@@ -710,6 +710,10 @@ type RolloutRack struct {
 	WorkBegan *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=work_began,json=workBegan,proto3" json:"work_began,omitempty"`
 	// Another drain took it over after its command.
 	TakenOver bool `protobuf:"varint,26,opt,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty"`
+	// The claims of its commands whose end no terminal has reported.
+	OpenClaims []string `protobuf:"bytes,27,rep,name=open_claims,json=openClaims,proto3" json:"open_claims,omitempty"`
+	// A command that the rollout no longer follows may yet reboot its hosts.
+	MayReboot bool `protobuf:"varint,28,opt,name=may_reboot,json=mayReboot,proto3" json:"may_reboot,omitempty"`
 	// With `stripe`: the rack in which its hosts stand.
 	PartOf        string `protobuf:"bytes,40,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -924,6 +928,20 @@ func (x *RolloutRack) GetWorkBegan() *timestamppb.Timestamp {
 func (x *RolloutRack) GetTakenOver() bool {
 	if x != nil {
 		return x.TakenOver
+	}
+	return false
+}
+
+func (x *RolloutRack) GetOpenClaims() []string {
+	if x != nil {
+		return x.OpenClaims
+	}
+	return nil
+}
+
+func (x *RolloutRack) GetMayReboot() bool {
+	if x != nil {
+		return x.MayReboot
 	}
 	return false
 }
@@ -1840,7 +1858,7 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\x06stripe\x18\x01 \x01(\x05R\x06stripe\x12\x17\n" +
 	"\aat_once\x18\x02 \x01(\x05R\x06atOnce\x12\x14\n" +
 	"\x05waves\x18\x03 \x01(\x05R\x05waves\x125\n" +
-	"\bestimate\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\bestimate\"\xe5\x06\n" +
+	"\bestimate\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\bestimate\"\xa5\a\n" +
 	"\vRolloutRack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x120\n" +
@@ -1871,7 +1889,11 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\n" +
 	"work_began\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\tworkBegan\x12\x1d\n" +
 	"\n" +
-	"taken_over\x18\x1a \x01(\bR\ttakenOver\x12\x17\n" +
+	"taken_over\x18\x1a \x01(\bR\ttakenOver\x12\x1f\n" +
+	"\vopen_claims\x18\x1b \x03(\tR\n" +
+	"openClaims\x12\x1d\n" +
+	"\n" +
+	"may_reboot\x18\x1c \x01(\bR\tmayReboot\x12\x17\n" +
 	"\apart_of\x18( \x01(\tR\x06partOf\"l\n" +
 	"\vRolloutHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +

@@ -2833,7 +2833,9 @@ func (x *EvacuateHostResponse) GetStopped() []string {
 type UndrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host or a rack.
-	Place         string `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Place string `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	// The caller has made sure that a rollout's command has ended there, and that no reboot is to come.
+	CommandEnded  bool `protobuf:"varint,2,opt,name=command_ended,json=commandEnded,proto3" json:"command_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2873,6 +2875,13 @@ func (x *UndrainRequest) GetPlace() string {
 		return x.Place
 	}
 	return ""
+}
+
+func (x *UndrainRequest) GetCommandEnded() bool {
+	if x != nil {
+		return x.CommandEnded
+	}
+	return false
 }
 
 type UndrainResponse struct {
@@ -4263,9 +4272,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x14EvacuateHostResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12%\n" +
 	"\x04left\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\x04left\x12\x18\n" +
-	"\astopped\x18\x03 \x03(\tR\astopped\"&\n" +
+	"\astopped\x18\x03 \x03(\tR\astopped\"K\n" +
 	"\x0eUndrainRequest\x12\x14\n" +
-	"\x05place\x18\x01 \x01(\tR\x05place\"O\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12#\n" +
+	"\rcommand_ended\x18\x02 \x01(\bR\fcommandEnded\"O\n" +
 	"\x0fUndrainResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x16\n" +
 	"\x06lifted\x18\x02 \x03(\tR\x06lifted\"\x19\n" +

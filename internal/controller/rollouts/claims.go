@@ -11,6 +11,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -77,13 +78,17 @@ func (r *Roller) ReleaseRack(ctx context.Context, req *ferryv1.ReleaseRackReques
 	}
 	defer wait.Wake(r.changed)
 	return &ferryv1.ReleaseRackResponse{}, r.with(ctx, func() error {
-		if r.find(req.Id) == nil {
+		record := r.find(req.Id)
+		if record == nil {
 			return notFound(req.Id)
 		}
 		if r.isCurrent(req.Id) {
 			r.current.Release(req, r.view(), r.now())
+			return nil
 		}
-		return nil
+		earlier := r.stateOf(record)
+		earlier.CloseClaim(req)
+		return r.saveEarlier(earlier)
 	})
 }
 
@@ -92,24 +97,30 @@ func (r *Roller) renew(record *ferryv1.Rollout, claims []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, claim := range claims {
-		if slices.ContainsFunc(record.GetRacks(), func(rack *ferryv1.RolloutRack) bool { return rack.Claim == claim }) {
-			r.renewed[claim] = true
+		if slices.ContainsFunc(record.GetRacks(), func(rack *ferryv1.RolloutRack) bool {
+			return rack.Claim == claim || slices.Contains(rack.OpenClaims, claim)
+		}) {
+			r.renewed[claim] = r.now()
 		} else {
 			r.strangeClaim = time.Now()
 		}
 	}
 }
 
-func (r *Roller) takeRenewed() []string {
+// tellOfRenewals needs the turn.
+func (r *Roller) tellOfRenewals(s *rollout.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer clear(r.renewed)
-	return slices.Collect(maps.Keys(r.renewed))
+	now := r.now()
+	maps.DeleteFunc(r.renewed, func(_ string, at time.Time) bool { return now.Sub(at) > ferryv1.ClaimLease })
+	for claim, at := range r.renewed { // any order
+		s.Renew([]string{claim}, at)
+	}
 }
 
 // KeepOff is for an operator's own order for some places. No rollout drains them, reopens them or starts
-// their command until done is called. An order that reopens a place is refused while its command runs.
-func (r *Roller) KeepOff(ctx context.Context, places []string, reopens bool) (done func(), err error) {
+// their command until done is called.
+func (r *Roller) KeepOff(ctx context.Context, places []string) (done func(), err error) {
 	count := func(n int) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -123,7 +134,7 @@ func (r *Roller) KeepOff(ctx context.Context, places []string, reopens bool) (do
 	for busy := len(places) > 0; busy && err == nil; {
 		err = r.read(ctx, func() error {
 			busy = slices.ContainsFunc(slices.Collect(maps.Keys(r.underWay)), func(t task) bool { return t.changesHoldsOf(places) })
-			return r.checkNoCommandRuns(places, reopens)
+			return nil
 		})
 		if busy && err == nil && !wait.For(ctx, tick/10) {
 			err = ctx.Err()

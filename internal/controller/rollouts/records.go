@@ -70,6 +70,32 @@ func (r *Roller) save() error {
 	return nil
 }
 
+// stateOf returns the current rollout, or a copy of an earlier one. It needs the turn.
+func (r *Roller) stateOf(record *ferryv1.Rollout) *rollout.State {
+	s := r.current
+	if !r.isCurrent(record.Order.Id) {
+		s = rollout.Resume(proto.CloneOf(record), r.began)
+	}
+	r.tellOfRenewals(s)
+	return s
+}
+
+// saveEarlier is save for such a copy.
+func (r *Roller) saveEarlier(s *rollout.State) error {
+	last := r.find(s.Order.Id)
+	if s == r.current || proto.Equal(last, s.Rollout) {
+		return nil
+	}
+	if err := r.write(s.Rollout, nil); err != nil {
+		r.Resign()
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stored[slices.Index(r.stored, last)] = s.Rollout
+	return nil
+}
+
 // onlyMovesDiffer reports whether a record has only counted more moves, which the next leader reads from the jobs.
 func onlyMovesDiffer(last, next *ferryv1.Rollout) bool {
 	if len(last.GetRacks()) != len(next.Racks) {

@@ -34,6 +34,7 @@ type Roller struct {
 	registry     *hosts.Registry
 	checker      *poweroff.Checker
 	controlPlane []netip.Addr
+	began        time.Time
 	changed      chan struct{}
 	work         sync.WaitGroup
 	checks       chan struct{} // has a token for each check under way
@@ -46,10 +47,10 @@ type Roller struct {
 	held     heldHosts
 
 	mu      sync.Mutex
-	stored  []*ferryv1.Rollout // newest first; each is replaced, never changed
-	renewed map[string]bool    // the claims that have been named since the last turn
-	ordered map[string]int     // by place: see KeepOff
-	results []result           // since the last step
+	stored  []*ferryv1.Rollout   // newest first; each is replaced, never changed
+	renewed map[string]time.Time // by claim that a record has: when it was last named
+	ordered map[string]int       // by place: see KeepOff
+	results []result             // since the last step
 
 	// strangeClaim is when a terminal last named a claim that no record has, or else when the term began.
 	strangeClaim time.Time
@@ -81,8 +82,9 @@ func (t task) changesHoldsOf(places []string) bool {
 func New(t *leader.Term, registry *hosts.Registry, checker *poweroff.Checker, controlPlane []netip.Addr) *Roller {
 	r := &Roller{
 		Term: t, registry: registry, checker: checker, controlPlane: controlPlane, changed: make(chan struct{}, 1), turn: make(chan struct{}, 1),
-		checks: make(chan struct{}, checksAtOnce), underWay: map[task]bool{}, renewed: map[string]bool{}, ordered: map[string]int{}, strangeClaim: time.Now(),
+		checks: make(chan struct{}, checksAtOnce), underWay: map[task]bool{}, renewed: map[string]time.Time{}, ordered: map[string]int{}, strangeClaim: time.Now(),
 	}
+	r.began = r.now()
 	checker.FindReopener = r.findReopener
 	return r
 }
@@ -136,7 +138,7 @@ func (r *Roller) now() time.Time { return time.Now().Round(0).Add(ledger.Ahead(r
 
 func (r *Roller) step() error {
 	s := r.current
-	s.Renew(r.takeRenewed(), r.now())
+	r.tellOfRenewals(s)
 	ordered := r.orderedPlaces() // before the view, which then shows every order that has ended
 	r.stepView = r.view()
 	actions := s.Step(r.stepView, r.now())

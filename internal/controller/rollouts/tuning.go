@@ -16,6 +16,9 @@ const (
 	// askAgainAfter is the rest between two questions to hosts that are on their way back.
 	askAgainAfter = 500 * time.Millisecond
 
+	// agentStartTime is how long an undrain waits for the agents of hosts that may have just rebooted.
+	agentStartTime = 5 * time.Second
+
 	// A trial of a host's paths may take pathsTimeout, of which its packet gets frameTravelTime.
 	pathsTimeout    = 5 * time.Second
 	frameTravelTime = 50 * time.Millisecond

@@ -50,6 +50,8 @@ func (s *State) MayClaim(name, claim string, v *View, now time.Time) error {
 		return fmt.Errorf("%s could not be back before the window of rollout %s ends", name, s.Order.Id)
 	case rack.Doubted && s.showsMaintenance(rack), s.hasForgottenCommand(rack):
 		return fmt.Errorf("%s may have had its command already", name)
+	case s.earlierCommandRuns(rack) && !repeated:
+		return fmt.Errorf("an earlier command for %s is still running", name)
 	case !own:
 		return fmt.Errorf("rollout %s no longer holds %s", s.Order.Id, name)
 	}
@@ -85,9 +87,9 @@ func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, 
 	if rack.Stage == ferryv1.RackSafe {
 		s.enter(rack, ferryv1.RackRunning, "")
 		s.noteHosts(rack)
-		rack.Doubted = false
+		rack.Doubted, rack.OpenClaims = false, append(rack.OpenClaims, claim)
 	}
-	rack.Claim, s.notes[name].lastHeard = claim, now
+	rack.Claim, s.heard[claim] = claim, now
 	for _, h := range rack.Hosts {
 		if h.LeftOut == "" {
 			hosts = append(hosts, h.Name)
@@ -133,21 +135,18 @@ func StaysClosedAfter(rack string, holds []fleet.Hold, maintenances []*ferryv1.M
 	})
 }
 
-// Renew notes that the holders of these claims are still running their commands.
-func (s *State) Renew(claims []string, now time.Time) {
-	for _, rack := range s.RacksIn(ferryv1.RackRunning) {
-		if slices.Contains(claims, rack.Claim) {
-			s.notes[rack.Name].lastHeard = now
-		}
+func (s *State) followCommand(rack *ferryv1.RolloutRack) {
+	switch {
+	case !s.mayBeRenewed(rack.Claim):
+		s.fail(rack, "the terminal that ran its command is gone, and the command may still be running")
+		rack.ClaimLapsed = true
+	default:
+		s.failIfOverdue(rack)
 	}
 }
 
-func (s *State) followCommand(rack *ferryv1.RolloutRack) {
-	switch {
-	case s.now.Sub(s.notes[rack.Name].lastHeard) > ferryv1.ClaimLease:
-		s.fail(rack, "the terminal that ran its command is gone, and the command may still be running")
-		rack.ClaimLapsed = true
-	case s.now.Sub(s.Due.AsTime()) > s.Order.ReturnWithin.AsDuration():
+func (s *State) failIfOverdue(rack *ferryv1.RolloutRack) {
+	if s.now.Sub(s.Due.AsTime()) > s.Order.ReturnWithin.AsDuration() {
 		s.fail(rack, "its command is still running, long after the deadline")
 	}
 }
@@ -159,9 +158,10 @@ func (s *State) Release(req *ferryv1.ReleaseRackRequest, v *View, now time.Time)
 	if rack.GetClaim() == req.Claim && req.Result == ferryv1.CommandSucceeded {
 		s.takeBackEnd(rack)
 	}
+	s.CloseClaim(req)
 	wasGivenUp := rack.GetStage() == ferryv1.RackFailed
 	switch {
-	case s.Over() || rack.GetClaim() != req.Claim || rack.Stage != ferryv1.RackRunning && rack.Stage != ferryv1.RackFailed:
+	case !s.followsClaim(rack, req.Claim):
 		return
 	case req.Result == ferryv1.CommandSucceeded:
 		s.enter(rack, ferryv1.RackReturning, "")

@@ -16,7 +16,7 @@ func TestACanaryStaysClosedUntilALateRebootIsOver(t *testing.T) {
 		w := newWorld(t, 3, 2)
 		w.command = func(rack string) string {
 			w.after(15*time.Minute, func() {
-				w.expect("closed at the reboot", fmt.Sprint(w.closed(), w.AwaitsReboot(rack, w.view())), "["+rack+"] true")
+				w.expect("closed at the reboot", fmt.Sprint(w.closed(), w.CheckMayReopen(rack, false, w.view(), w.now) != nil), "["+rack+"] true")
 				w.reboot(rack)
 			})
 			return ferryv1.CommandSucceeded

@@ -60,12 +60,7 @@ func (s *State) showsMaintenance(rack *ferryv1.RolloutRack) bool {
 	return 2*changed > len(hosts)
 }
 
-// AwaitsReboot reports whether a rack has had its command, and some host has yet to show the reboot that follows.
-func (s *State) AwaitsReboot(name string, v *View) bool {
-	s.view = v
-	return s.awaitsReboot(s.Rack(name))
-}
-
+// awaitsReboot reports whether a rack has had its command, and some host has yet to show the reboot that follows.
 func (s *State) awaitsReboot(rack *ferryv1.RolloutRack) bool {
 	return rack.GetStage() == ferryv1.RackReturning && rack.Claim != "" && s.Reboots &&
 		slices.ContainsFunc(s.expected(rack), func(h *ferryv1.RolloutHost) bool { return !s.hasRebooted(rack, h) })
@@ -89,10 +84,15 @@ func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
 		rack.Reason = clip(fmt.Sprintf("%s has booted with no shutdown, so its reboot may be yet to come; if not, ferry undrain %s (a command that cuts the power needs --hard-reset)", away[i].Name, rack.Name))
 	}
 	switch waited := s.timeIn(rack); {
+	case s.earlierCommandRuns(rack):
+		rack.Reason = "an earlier command for it is still running"
+		s.failIfOverdue(rack)
+		rack.MayReboot = rack.MayReboot || s.Reboots
 	case len(away) == 0:
 		s.finish(rack)
 	case s.Stage == ferryv1.RolloutCancelling && waited > deadAfter:
 		s.fail(rack, "the rollout was cancelled before its hosts were back")
+		rack.MayReboot = rack.MayReboot || rack.Claim != "" && s.Reboots
 	case waited > allowed:
 		for _, h := range away {
 			h.LeftOut = clip(fmt.Sprintf("was not back within %v: it %s", s.Order.ReturnWithin.AsDuration(), s.whyNotBack(rack, h)))
@@ -201,6 +201,7 @@ func (s *State) finish(rack *ferryv1.RolloutRack) {
 	default:
 		s.enter(rack, ferryv1.RackDone, "")
 	}
+	forgetCommands(rack)
 	s.crowded = false
 	s.forecast()
 }

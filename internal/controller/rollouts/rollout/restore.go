@@ -48,9 +48,12 @@ func (s *State) adoptIncarnation() {
 // and so does each host's boot.
 func (s *State) catchUpWithFleet() {
 	s.adoptIncarnation()
+	for _, rack := range s.RacksIn(ferryv1.RackWaiting, ferryv1.RackDraining, ferryv1.RackSafe, ferryv1.RackFailed, ferryv1.RackLeftOut) {
+		rack.MayReboot = rack.MayReboot || s.runsCommands() && s.holds(rack) && !s.isInService(rack) // a failed rack may have been retried
+	}
 	for _, rack := range s.RacksIn(ferryv1.RackWaiting, ferryv1.RackDraining, ferryv1.RackSafe) {
 		held, own := s.holdOn(rack)
-		inService := !held || slices.ContainsFunc(s.view.hostsOf(rack.Name), func(h *Host) bool { return h.RunsVMs })
+		inService := s.isInService(rack)
 		rack.Doubted = s.runsCommands()
 		switch {
 		case inService && s.showsMaintenance(rack):
@@ -65,10 +68,15 @@ func (s *State) catchUpWithFleet() {
 	}
 }
 
+func (s *State) isInService(rack *ferryv1.RolloutRack) bool {
+	held, _ := s.holdOn(rack)
+	return !held || slices.ContainsFunc(s.view.hostsOf(rack.Name), func(h *Host) bool { return h.RunsVMs })
+}
+
 // failForForgottenClaim leaves it to an operator to find out whether the rack's command has run.
 func (s *State) failForForgottenClaim(rack *ferryv1.RolloutRack) {
 	s.enter(rack, ferryv1.RackFailed, mayHaveBeenClaimed)
-	rack.Doubted, rack.ClaimForgotten = false, true
+	rack.Doubted, rack.ClaimForgotten, rack.MayReboot = false, true, true
 }
 
 // followHosts is for a rack that has yet to get its command. The record follows its hosts' boots, so that

@@ -29,9 +29,10 @@ type State struct {
 	*ferryv1.Rollout
 
 	windows window.Daily
-	resumed time.Time         // when this leader took the rollout over; no timeout counts from earlier
-	notes   map[string]*notes // by rack
-	crowded bool              // a drain has been refused that may fit once another rack is reopened
+	resumed time.Time            // when this leader took the rollout over; no timeout counts from earlier
+	notes   map[string]*notes    // by rack
+	heard   map[string]time.Time // by claim: when its holder last named it
+	crowded bool                 // a drain has been refused that may fit once another rack is reopened
 
 	// The rest are set for one call.
 	view    *View
@@ -47,7 +48,6 @@ type notes struct {
 	lastProgress time.Time         // of a draining rack
 	moves        int32             // as of lastProgress
 	done         float64           // likewise, the share of its drain
-	lastHeard    time.Time         // from the holder of its claim
 	foundSafe    time.Time         // by a Check
 	paths        map[string]string // by returning host that has been tried: what fails, if anything
 	prepared     bool              // the order to copy ahead has been answered
@@ -59,14 +59,14 @@ type notes struct {
 
 // Resume takes over a rollout from its record, which the State then owns.
 func Resume(record *ferryv1.Rollout, now time.Time) *State {
-	s := &State{Rollout: record, resumed: now, notes: map[string]*notes{}}
+	s := &State{Rollout: record, resumed: now, notes: map[string]*notes{}, heard: map[string]time.Time{}}
 	var err error
 	if s.windows, err = window.Parse(s.Order.Windows, s.Order.TimeZone); err != nil && !s.Over() {
 		// To go on as if there were no window would pause VMs by day.
 		s.Stage, s.Reason = ferryv1.RolloutCancelling, clip("this controller cannot read its window: "+err.Error())
 	}
 	for _, rack := range s.Racks {
-		s.notes[rack.Name] = &notes{lastProgress: now, lastHeard: now}
+		s.notes[rack.Name] = &notes{lastProgress: now}
 	}
 	if !s.Over() && len(s.RacksIn(ferryv1.RackDone)) == 0 { // the last release left this to the canary
 		s.Reboots = s.Reboots || s.Order.ExpectsReboots()

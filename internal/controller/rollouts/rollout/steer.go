@@ -216,6 +216,9 @@ func (s *State) Steer(action, user string, v *View, now time.Time) {
 func (s *State) resume(retry bool) {
 	for _, rack := range s.RacksIn(ferryv1.RackFailed) {
 		if retry {
+			if !s.commandMayAct(rack) { // which the hosts will no longer show, once they have been noted again
+				forgetCommands(rack)
+			}
 			rack.Retried, rack.Doubted, s.StopReason = true, false, ""
 			s.beginDrain(rack)
 		} else if s.Stage == ferryv1.RolloutStopped {

@@ -81,7 +81,7 @@ func (s *State) splitParts() {
 		for k, name := range pieces {
 			piece := s.newRack(name)
 			piece.PartOf, piece.Wave, piece.Estimate, piece.Orders, piece.Setbacks = part.PartOf, part.Wave, part.Estimate, part.Orders, part.Setbacks
-			if s.notes[name] = (&notes{lastProgress: s.now, lastHeard: s.now}); k == 0 {
+			if s.notes[name] = (&notes{lastProgress: s.now}); k == 0 {
 				piece.Vms, piece.Moves, s.Racks[i] = part.Vms, part.Moves, piece
 			} else {
 				piece.Vms = min(piece.Vms, s.Racks[i].Vms)
