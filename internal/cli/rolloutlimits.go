@@ -66,7 +66,7 @@ func (l *rolloutLimits) finish(now time.Time) (err error) {
 		if err != nil {
 			return err
 		}
-		l.order.At = timestamppb.New(at)
+		l.order.At, l.order.AtText = timestamppb.New(at), l.drain.at
 	}
 	if len(l.order.Windows) > 0 && l.order.TimeZone == "" {
 		l.order.TimeZone, err = localZoneName()

@@ -599,3 +599,6 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2013: Ctrl-S on a rollout's terminal fails a rack](bug-2013-a-paused-screen.md) | Fixed. |
 | [Bug 2140: a cancellation lets `undrain` reopen a rack before its reboot](bug-2140-a-cancel-before-the-reboot.md) | Fixed. |
 | [Bug 2141: a retry reopens a rack under the command that was given up](bug-2141-a-retry-beside-a-lost-command.md) | Fixed. |
+| [Bug 2014: an `--id` that has left the history acts again](bug-2014-a-pruned-id-acts-again.md) | Fixed. |
+| [Bug 2015: a repeated rollout ignores changed flags](bug-2015-a-repeat-drops-flags.md) | Fixed. |
+| [Bug 2142: a repeated drain or move ignores `--reason` and `--now`](bug-2142-a-repeat-drops-its-reason.md) | Fixed. |

@@ -27,8 +27,8 @@ const (
 // `return_to`.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An idempotency key: the caller chooses it, so that asking twice is harmless. Empty: the
-	// controller chooses. An order with the id of a schedule replaces that schedule.
+	// An idempotency key: the caller chooses it, so that asking twice is harmless for at least 400
+	// days. Empty: the controller chooses. An order with the id of a schedule replaces that schedule.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A rack or a host, to close and empty.
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`

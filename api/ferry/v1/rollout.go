@@ -61,23 +61,6 @@ const (
 // ClaimLease is how long a claim lasts after its holder last named it.
 const ClaimLease = 30 * time.Second
 
-// Repeats reports whether an order asks for the same work as an earlier one, for the same reason.
-func (o *RolloutOrder) Repeats(earlier *RolloutOrder) bool {
-	return !o.DryRun && o.All == earlier.All && slices.Equal(o.Racks, earlier.Racks) && o.Command == earlier.Command &&
-		o.Reason == earlier.Reason && o.hasBudgetOf(earlier) && o.ExpectsReboots() == earlier.ExpectsReboots() && o.HardReset == earlier.HardReset &&
-		o.hasLimitsOf(earlier)
-}
-
-// hasBudgetOf allows for the default of AtOnce, which the earlier order has been given.
-func (o *RolloutOrder) hasBudgetOf(earlier *RolloutOrder) bool {
-	return o.Stripe == earlier.Stripe && (max(o.AtOnce, 1) == earlier.AtOnce || o.Stripe > 0 && o.AtOnce == 0)
-}
-
-// hasLimitsOf leaves out the start time, which a repeat of "--at 8h" or "--at 02:00" would change.
-func (o *RolloutOrder) hasLimitsOf(earlier *RolloutOrder) bool {
-	return slices.Equal(o.Windows, earlier.Windows) && o.TimeZone == earlier.TimeZone && proto.Equal(o.DrainOf(""), earlier.DrainOf(""))
-}
-
 // DrainOf returns the order for one rack's drain, with the rollout's limits and overrides.
 func (o *RolloutOrder) DrainOf(rack string) *Order {
 	return proto.CloneOf(&Order{

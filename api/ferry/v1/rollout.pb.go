@@ -27,7 +27,7 @@ const (
 // `racks` and `all`.
 type RolloutOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen by the caller, so that asking twice is harmless. At most 32 bytes.
+	// Chosen by the caller, so that asking twice is harmless for at least 400 days. At most 32 bytes.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// In the order in which they are taken. A host may stand for a rack.
 	Racks []string `protobuf:"bytes,2,rep,name=racks,proto3" json:"racks,omitempty"`
@@ -79,7 +79,9 @@ type RolloutOrder struct {
 	// Close so many hosts of each rack at one time, in place of whole racks. Zero: whole racks.
 	Stripe int32 `protobuf:"varint,40,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	// As in an Order.
-	MaxFill       float64 `protobuf:"fixed64,41,opt,name=max_fill,json=maxFill,proto3" json:"max_fill,omitempty"`
+	MaxFill float64 `protobuf:"fixed64,41,opt,name=max_fill,json=maxFill,proto3" json:"max_fill,omitempty"`
+	// What the operator typed for `at`, such as `8h`. A repeat with the same text means the same time.
+	AtText        string `protobuf:"bytes,42,opt,name=at_text,json=atText,proto3" json:"at_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *RolloutOrder) GetMaxFill() float64 {
 		return x.MaxFill
 	}
 	return 0
+}
+
+func (x *RolloutOrder) GetAtText() string {
+	if x != nil {
+		return x.AtText
+	}
+	return ""
 }
 
 // A Rollout is such an order, and what has come of it.
@@ -1780,7 +1789,7 @@ var File_api_ferry_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8d\x06\n" +
+	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa6\x06\n" +
 	"\fRolloutOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x10\n" +
@@ -1807,7 +1816,8 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\bif_stuck\x18\x15 \x01(\tR\aifStuck\x12#\n" +
 	"\rignore_spread\x18\x16 \x01(\bR\fignoreSpread\x12\x16\n" +
 	"\x06stripe\x18( \x01(\x05R\x06stripe\x12\x19\n" +
-	"\bmax_fill\x18) \x01(\x01R\amaxFillB\x0f\n" +
+	"\bmax_fill\x18) \x01(\x01R\amaxFill\x12\x17\n" +
+	"\aat_text\x18* \x01(\tR\x06atTextB\x0f\n" +
 	"\r_max_failures\"\x95\v\n" +
 	"\aRollout\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ferry.v1.RolloutOrderR\x05order\x12\x12\n" +

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
+	"github.com/tallowmere/ferry/internal/controller/spent"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -27,6 +29,9 @@ func (r *Roller) SubmitRollout(ctx context.Context, req *ferryv1.SubmitRolloutRe
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if r.find(req.Order.Id) == nil {
+		if err := r.checkIsUnspent(ctx, req.Order.Id, connect.CodeAlreadyExists); err != nil {
+			return nil, err
+		}
 		draft, err := r.plan(ctx, req.Order)
 		if err == nil && !draft.Over() {
 			err = r.start(ctx, draft)
@@ -42,10 +47,20 @@ func (r *Roller) SubmitRollout(ctx context.Context, req *ferryv1.SubmitRolloutRe
 	if known.Over() && r.now().Sub(known.Ended.AsTime()) > repeatableFor {
 		return nil, outcome.Errorf(connect.CodeAlreadyExists, "rollout %s ended at %s; choose another id for a new one, or see `ferry attach %[1]s`", req.Order.Id, known.Ended.AsTime().Format(time.RFC3339))
 	}
-	if !req.Order.Repeats(known.Order) {
-		return nil, outcome.Errorf(connect.CodeAlreadyExists, "rollout %s already exists with a different order; choose another id, or see `ferry attach %[1]s`", req.Order.Id)
+	if changes := req.Order.Changes(known.Order, time.Now()); len(changes) > 0 {
+		return nil, outcome.Errorf(connect.CodeAlreadyExists, "rollout %s already exists with a different order (this one differs in %s)\n"+
+			"  try: ferry attach %[1]s to follow it as it is; or ferry cancel %[1]s, and give this order with another --id", req.Order.Id, strings.Join(changes, ", "))
 	}
 	return &ferryv1.SubmitRolloutResponse{Rollout: r.describe(known)}, nil
+}
+
+// checkIsUnspent is for an id that no record has.
+func (r *Roller) checkIsUnspent(ctx context.Context, id string, code connect.Code) error {
+	isSpent, err := spent.Has(ctx, r.Ledger, spent.Rollout, id)
+	if isSpent {
+		return outcome.Errorf(code, "rollout %s has ended, and has since left the history; choose another id for a new one", id)
+	}
+	return err
 }
 
 // plan returns a rollout that nobody else can see yet.
@@ -216,6 +231,11 @@ func (r *Roller) RestoreRollout(ctx context.Context, req *ferryv1.RestoreRollout
 	}
 	if checkFits(record) != nil || len(req.Record) > ledger.MaxDocumentBytes-leftoversBytes {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the record of rollout %q is too large", req.Id)
+	}
+	if r.find(req.Id) == nil {
+		if err := r.checkIsUnspent(ctx, req.Id, connect.CodeFailedPrecondition); err != nil { // at which a terminal gives up
+			return nil, err
+		}
 	}
 	err = r.change(ctx, func() error {
 		known := r.find(req.Id)

@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
+	"github.com/tallowmere/ferry/internal/controller/spent"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -117,8 +118,16 @@ func (r *Roller) write(record *ferryv1.Rollout, expired []*ferryv1.Rollout) erro
 	for _, old := range expired {
 		documents = append(documents, ledger.Document{Key: prefix + old.Order.Id})
 	}
+	put := func() error {
+		for _, old := range expired {
+			if err := spent.Note(r.Ctx, r.Ledger, spent.Rollout, old.Order.Id, r.now()); err != nil {
+				return err
+			}
+		}
+		return r.Ledger.PutDocuments(r.Ctx, documents)
+	}
 	for {
-		if err := r.Ledger.PutDocuments(r.Ctx, documents); err == nil || ledger.Hopeless(err) || !wait.For(r.Ctx, tick) {
+		if err := put(); err == nil || ledger.Hopeless(err) || !wait.For(r.Ctx, tick) {
 			return err
 		}
 	}

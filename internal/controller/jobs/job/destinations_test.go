@@ -103,11 +103,11 @@ func TestADrainKeepsToTheExclusionsOfOneThatItOverlaps(t *testing.T) {
 // Bug 543.
 func TestARepeatedOrderMayOnlyLeaveTermsOut(t *testing.T) {
 	first := &ferryv1.Order{Drain: "r0", Exclude: []string{"r1"}, IgnoreSpread: true}
-	if AddsTerms(first, first) || AddsTerms(first, &ferryv1.Order{Drain: "r0"}) {
+	if len(first.Changes(first)) > 0 || len((&ferryv1.Order{Drain: "r0"}).Changes(first)) > 0 {
 		t.Error("a mere repeat adds terms")
 	}
 	for _, changed := range []*ferryv1.Order{{Exclude: []string{"r1", "r2"}}, {Avoid: []string{"r2"}}, {IfStuck: ferryv1.IfStuckBlock}, {Partial: true}} {
-		if !AddsTerms(first, changed) {
+		if len(changed.Changes(first)) == 0 {
 			t.Errorf("%v would be ignored", changed)
 		}
 	}

@@ -277,3 +277,7 @@ func nothingToReopen(draft *Job, v *View) []plan.Blocker {
 
 // instant writes a time for operators in any zone.
 func instant(t time.Time) string { return t.UTC().Format("Mon 2006-01-02 15:04:05 MST") }
+
+func containsAll(whole, part []string) bool {
+	return !slices.ContainsFunc(part, func(name string) bool { return !slices.Contains(whole, name) })
+}

@@ -1,14 +1,19 @@
 package job
 
-// Expired returns the ids of the jobs that no longer fit in the history. It never
-// names the newest job, nor one that has not ended.
-func Expired(newestFirst []*Job) (ids []string) {
-	tasks := 0
-	for i, j := range newestFirst {
-		tasks += len(j.Tasks)
-		if j.Outcome != "" && i > 0 && (i >= keptJobs || tasks > keptTasks) {
-			ids = append(ids, j.ID())
+// Expired returns the jobs that no longer fit in the history. Refusals have as much room again, so that
+// they push out no job that has acted. It never names the newest of either, nor a job that has not ended.
+func Expired(newestFirst []*Job) (expired []*Job) {
+	var accepted, refused struct{ jobs, tasks int }
+	for _, j := range newestFirst {
+		newer := &accepted
+		if j.Outcome == JobRefused {
+			newer = &refused
 		}
+		newer.tasks += len(j.Tasks)
+		if j.Outcome != "" && newer.jobs > 0 && (newer.jobs >= keptJobs || newer.tasks > keptTasks) {
+			expired = append(expired, j)
+		}
+		newer.jobs++
 	}
-	return ids
+	return expired
 }

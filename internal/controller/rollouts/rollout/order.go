@@ -44,6 +44,8 @@ func CheckOrder(o *ferryv1.RolloutOrder) error {
 		return errors.New("give --reboots or --no-reboot, but not both")
 	case o.HardReset && (o.NoReboot || o.Command == ""):
 		return errors.New("--hard-reset is only for a command that reboots: give --run, and not --no-reboot")
+	case len(o.AtText) > maxReasonBytes:
+		return fmt.Errorf("the text of --at has more than %d bytes", maxReasonBytes)
 	case len(o.Command) > maxCommandBytes:
 		return fmt.Errorf("the command has more than %d bytes; put it in a script", maxCommandBytes)
 	}
