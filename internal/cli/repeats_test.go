@@ -52,3 +52,17 @@ func TestARepeatThatChangesAFlagIsRefused(t *testing.T) {
 	r.expect(exitBadInput, strings.Replace(rollout, "8h", "9h", 1), "differs in at")
 	r.expect(exitBadInput, strings.Replace(drain, "bad", "worse", 1), "differs in reason")
 }
+
+// Bug 2039.
+func TestARebootWithItsSequenceIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	request := &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true, Sequences: map[string]uint32{"db": r.record("db").Sequence}}
+	for range 2 {
+		must.Get(r.api(pki.Operator).StopVMs(r.Context(), request))
+		r.wantBoots("db@r0h0 db@r0h0")
+	}
+	r.expect(0, "vm reboot db")
+	r.wantBoots("db@r0h0 db@r0h0 db@r0h0")
+}

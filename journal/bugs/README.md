@@ -602,3 +602,6 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2014: an `--id` that has left the history acts again](bug-2014-a-pruned-id-acts-again.md) | Fixed. |
 | [Bug 2015: a repeated rollout ignores changed flags](bug-2015-a-repeat-drops-flags.md) | Fixed. |
 | [Bug 2142: a repeated drain or move ignores `--reason` and `--now`](bug-2142-a-repeat-drops-its-reason.md) | Fixed. |
+| [Bug 2023: a host with many domains is never checked](bug-2023-a-crowded-host-goes-unchecked.md) | Fixed. |
+| [Bug 2039: a repeated `StopVMs` reboots twice](bug-2039-a-repeated-reboot.md) | Fixed. |
+| [Bug 2043: a cancelled rollout lifts `host down --fenced`](bug-2043-a-rollout-lifts-a-down.md) | Fixed. |

@@ -142,7 +142,7 @@ func (s *stage) breakOnceDead(host string, stream *http.Request) {
 // startController starts one that remembers nothing of any before it.
 func (s *stage) startController() {
 	s.fleet = inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
-		return agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort))
+		return agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort), connect.WithReadMaxBytes(1<<20)) // as package boundary has it
 	})
 	go s.fleet.Run(s.t.Context())
 	go s.fleet.Poller.Poll(s.t.Context(), func(context.Context, fleet.VM) {})

@@ -21,10 +21,22 @@ const (
 	localKernel = "vmlinuz"
 )
 
+// A guest with one of these has needs as long as a large domain's, or an obstacle on its own host.
+const (
+	wordyDisk  = "wordy.raw"
+	pinnedDisk = "pinned.raw"
+)
+
 func (a actor) Needs(_ context.Context, req *connect.Request[agentv1.NeedsRequest]) (*connect.Response[agentv1.NeedsResponse], error) {
-	needs := map[string][]byte{}
+	needs, obstacles := map[string][]byte{}, map[string]string{}
 	for _, vm := range req.Msg.Vms {
 		needs[vm] = []byte("{}")
+		switch a.record(vm).Guest.Disk {
+		case wordyDisk:
+			needs[vm] = append(needs[vm], strings.Repeat(" ", 60<<10)...)
+		case pinnedDisk:
+			obstacles[vm] = pinnedDisk + " cannot leave"
+		}
 	}
 	disks := map[string]*agentv1.LocalDisks{}
 	for _, vm := range req.Msg.Stopped {
@@ -32,7 +44,7 @@ func (a actor) Needs(_ context.Context, req *connect.Request[agentv1.NeedsReques
 			disks[vm] = new(agentv1.LocalDisks)
 		}
 	}
-	return connect.NewResponse(&agentv1.NeedsResponse{Needs: needs, Disks: disks}), nil
+	return connect.NewResponse(&agentv1.NeedsResponse{Needs: needs, Disks: disks, Obstacles: obstacles}), nil
 }
 
 func (a actor) Admit(_ context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {

@@ -21,6 +21,9 @@ const (
 	// 3.1 s on an overloaded host; the rest is a guess.
 	dryRunCallTimeout = 15 * time.Second
 
+	// A host is asked for the needs of needsAtOnce VMs in each call. Each may take 68 KiB of an answer, which may have 1 MiB.
+	needsAtOnce = 12
+
 	// probeTimeout bounds a probe of a path, for which an agent connects and then sends for up to 400 ms.
 	probeTimeout = time.Second
 

@@ -133,3 +133,14 @@ func TestAReleasedRecordKeepsItsRackClosed(t *testing.T) {
 		w.expect("whether it may be reopened", w.mayReopen(place, false), "false")
 	}
 }
+
+// Bug 2043.
+func TestARackThatIsGivenBackOpensNoHostThatIsDeclaredDown(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.each("r0h1", func(h *Host) { h.Down, h.Silent = true, true })
+	w.start(&order{Racks: []string{"r0"}}).command = nil
+	w.reachRack("r0", ferryv1.RackSafe)
+	w.steer(ferryv1.SteerCancel)
+	w.until("r0 is reopened", func() bool { return len(w.closed()) == 0 })
+	w.expect("which hosts stay closed", []bool{w.v.Hosts[0].Cordoned, w.v.Hosts[1].Cordoned}, "[false true]")
+}

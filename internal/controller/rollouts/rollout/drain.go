@@ -134,9 +134,17 @@ func (s *State) mustReopen(rack *ferryv1.RolloutRack) bool {
 }
 
 func (s *State) reopen(rack *ferryv1.RolloutRack) {
-	if s.mustReopen(rack) && !s.view.isLive(rack.Job) {
-		s.do(Action{Kind: Reopen, Rack: rack.Name})
+	if !s.mustReopen(rack) || s.view.isLive(rack.Job) {
+		return
 	}
+	// A host that opens is no longer declared down. Only an operator may take that back, or a return from its command.
+	next := Action{Kind: Reopen, Rack: rack.Name}
+	for _, h := range s.view.hostsOf(rack.Name) {
+		if h.Down && (h.Silent || rack.Stage != ferryv1.RackReturning) && !s.isCordonedByName(h) {
+			next.Kind, next.Hosts = Cordon, append(next.Hosts, h.Name)
+		}
+	}
+	s.do(next)
 }
 
 func (s *State) followDrain(rack *ferryv1.RolloutRack) {
