@@ -258,6 +258,8 @@ func (s *shift) tendHosts() (unrest []string) {
 		for _, hold := range h.Holds {
 			if hold.Maintenance == "" {
 				s.run("uncordon", hold.Place)
+			} else if strings.HasPrefix(hold.Maintenance, "night") { // a round ends only after its rollout's terminals
+				s.run("undrain", hold.Place, "--command-ended")
 			} else {
 				s.run("undrain", hold.Place)
 			}
