@@ -92,6 +92,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
 | [What domains may use](what-domains-may-use.md) | One list in the ledger, which a host reads for each check. A dry run supposes the missing entries, and prints one command. |
 | [Following a manager](adopt-all.md) | Hosts report started and deleted domains, and the controller gives the orders that an operator would. |
+| [Claims](claims.md) | A host starts a domain only while it holds that domain's claim, and the hook asks at every start. |
 | [The door](door.md) | A relay takes the place of libvirt's socket, and records each change before libvirt hears of it. |
 | [libvirt's hook is a stub](hook-stub.md) | It runs the agent's program for Ferry's domains only, and never fails at `reconnect`. |
 | [Where support for old programs ends](old-versions.md) | An unknown call is an error, and old hooks and keepers are named. |

@@ -208,12 +208,8 @@ func TestVirshStartsNoSecondCopyOnAnotherHost(t *testing.T) {
 	there.sh("cat >/run/db.xml <<'END'\n%s\nEND\nvirsh define /run/db.xml", domainXML("db", disk))
 	wantRefusals := func(reason string) {
 		t.Helper()
-		var starts sync.WaitGroup
 		for _, start := range []string{"create /run/db.xml", "start db", "restore " + l.shared + "/memory"} {
-			starts.Go(func() { there.wantRefusal(reason, "virsh "+start) })
-		}
-		if starts.Wait(); len(there.pids(qemuProgram)) > 0 {
-			t.Fatal("a second copy runs")
+			there.wantNoCopy(reason, "virsh "+start)
 		}
 	}
 	wantRefusals("running on r0h0")
@@ -235,7 +231,7 @@ func TestVirshStartsNoSecondCopyOnAnotherHost(t *testing.T) {
 
 	here.sh("virsh destroy db")
 	there.sh("virsh start db")
-	here.wantRefusal("may have been booted on another host", "virsh start db")
+	here.wantNoCopy("libvirt runs db on r1h0", "virsh start db")
 	l.expect(0, "vm adopt db --at r1h0 --max-silence 10s")
 	there.awaitTicks("db")
 }

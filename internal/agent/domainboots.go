@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
 // This file answers a controller that keeps domains' definitions, and boots domains from them.
@@ -24,15 +26,17 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 		err = a.domains.AdoptDefined(ctx, record.VM.Spec)
 	}
 	if err == nil && req.Msg.HoldBack {
-		if err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term); err == nil {
+		if err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term); err == nil && req.Msg.Lend {
+			err = a.vms.Lend(ctx, record.VM.Spec)
+		} else if err == nil {
 			err = a.vms.HoldBack(ctx, record.VM.Spec)
 		}
-		if err == nil && req.Msg.OfferedDisks == "" { // a start by hand takes no definition from here
+		if err == nil && !req.Msg.Lend { // a start by hand takes no definition from here
 			err = a.domains.BeginLeaving(ctx, record.VM.Spec)
 		}
 	}
-	if err != nil {
-		return reply[agentv1.ShowDefinitionResponse](nil, err)
+	if err != nil || req.Msg.Lend && req.Msg.OfferedDisks == "" {
+		return reply(&agentv1.ShowDefinitionResponse{}, err)
 	}
 	includes, err := a.intents.carriedOut(ctx, record.VM.Domain.UUID)
 	if err != nil {
@@ -44,7 +48,7 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 			return reply[agentv1.ShowDefinitionResponse](nil, err)
 		}
 		p.Includes = includes
-		return reply(&agentv1.ShowDefinitionResponse{Definition: packDefinition(p, about), StorageHasStalled: about.Stalled}, nil)
+		return reply(&agentv1.ShowDefinitionResponse{Definition: a.packDefinition(p, about), StorageHasStalled: about.Stalled}, nil)
 	}
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
 	if err == nil && a.domains.Recorder().Inherit(libvirt.Marker{Name: record.VM.Name, UUID: record.VM.Domain.UUID}, req.Msg.Predecessor) {
@@ -75,16 +79,19 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	} else if err != nil {
 		return reply(answer, err)
 	}
-	answer.Definition = packDefinition(p, about)
+	answer.Definition = a.packDefinition(p, about)
 	return reply(answer, nil)
 }
 
-func packDefinition(p libvirt.Portable, about libvirt.Portability) *agentv1.Definition {
+func (a *api) packDefinition(p libvirt.Portable, about libvirt.Portability) *agentv1.Definition {
 	d := &agentv1.Definition{
 		Domain: describeDomain(libvirt.Description{Definition: about.Definition, Status: libvirt.Running}), Packed: p.Pack(),
 		Obstacle: about.Obstacle, Loss: about.Loss, LocalDisks: len(p.LocalFiles) > 0, LocalTpm: about.LocalTPM, TpmIsPacked: about.PackedTPM,
 		TpmIsTransient: about.TransientTPM,
 	}
+	keys := slices.Concat(a.domains.Daemon.DiskKeys(about.Definition), a.domains.Daemon.DiskKeysOfRun(about.Name()))
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	d.DiskKeys = keys[:min(len(keys), claim.MaxKeys)]
 	if len(d.Packed) > libvirt.MaxPortableBytes {
 		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)
 	}
@@ -142,7 +149,7 @@ func (a *api) startsByHand() (starts []*agentv1.StartByHand) {
 	}
 	door, room := a.domains.Daemon.Door(), roomForDisks
 	for _, start := range door.Starts() {
-		listed := &agentv1.StartByHand{Name: start.Name, Uuid: start.UUID, Token: start.Token, Allowed: door.AnswerTo(start.Token).Allowed}
+		listed := &agentv1.StartByHand{Name: start.Name, Uuid: start.UUID, Token: start.Token, Vms: start.VMs, Allowed: door.AnswerTo(start).Allowed}
 		if !listed.Allowed && len(start.Disks) <= room {
 			listed.Disks, room = start.Disks, room-len(start.Disks)
 		}
@@ -154,7 +161,13 @@ func (a *api) startsByHand() (starts []*agentv1.StartByHand) {
 func (a *api) addAdoptedDomains(status *agentv1.StatusResponse) {
 	unsaved, held := a.vms.AdoptedDomains(a.registration.incarnation())
 	status.UnsavedDefinitions = unsaved
+	migrated := a.domains.Adoptions().Migrated()
+	for _, id := range migrated { // at once, so that no status lacks both the domain's copy and this
+		if m, adopted := a.domains.Adoptions().Find(id); adopted && !slices.Contains(held, m) {
+			held = append(held, m)
+		}
+	}
 	for _, m := range held {
-		status.HeldDomains = append(status.HeldDomains, &agentv1.UnmanagedDomain{Name: m.Name, Uuid: m.UUID})
+		status.HeldDomains = append(status.HeldDomains, &agentv1.UnmanagedDomain{Name: m.Name, Uuid: m.UUID, Migrated: slices.Contains(migrated, m.UUID)})
 	}
 }

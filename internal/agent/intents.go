@@ -19,6 +19,7 @@ type doorLedger struct {
 	store   *ledger.Client
 	vms     *localvm.Host
 	domains domain.Config
+	index   *indexKeeper
 }
 
 func (w doorLedger) Intend(ctx context.Context, d libvirt.Marker, switchesImages bool) error {
@@ -63,16 +64,6 @@ func (w doorLedger) AwaitOwner(ctx context.Context, d libvirt.Marker) (other str
 		}
 	}
 	return "", ctx.Err()
-}
-
-// FindOwner passes over the two hosts of a move, which the hook sees to.
-func (w doorLedger) FindOwner(ctx context.Context, d libvirt.Marker) (other string, err error) {
-	record, err := w.store.VM(ctx, d.Name)
-	vm := record.VM
-	if err != nil || vm.Domain.UUID != d.UUID || vm.Host == w.self || vm.Move.UnderWay() && vm.Move.To == w.self {
-		return "", err
-	}
-	return vm.Host, nil
 }
 
 // carriedOut returns an intent that a description of the domain includes, if it begins afterwards.

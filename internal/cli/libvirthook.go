@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -14,6 +16,10 @@ func init() {
 		if operation == "daemon" {
 			return hook.DaemonStarts(markers, subject)
 		}
-		return hook.Run(operation, markers, subject, cmd.InOrStdin())
+		err := hook.Run(operation, markers, subject, cmd.InOrStdin())
+		if errors.As(err, new(hook.Refusal)) {
+			return exitError{exitRefused, err}
+		}
+		return err
 	})
 }

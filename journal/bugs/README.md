@@ -573,6 +573,15 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2113: a start by hand on another host is refused if it has many images](bug-2113-the-disks-of-a-start-are-cut-short.md) | Fixed. |
 | [Bug 2114: a search for linked clones takes unread files for none](bug-2114-an-unfinished-search-for-clones.md) | Fixed, up to about a million files. |
 | [Bug 2115: a running domain leaves with a stopped transient domain's disk](bug-2115-a-running-domain-and-a-stopped-transient-one.md) | Fixed. |
+| [Bug 2001: a second copy starts on a prepared drain's destination](bug-2001-a-second-copy-on-a-prepared-destination.md) | Fixed. |
+| [Bug 2002: two hosts start one stopped domain](bug-2002-two-hosts-start-a-stopped-domain.md) | Fixed. |
+| [Bug 2003: a domain that is made again from its template runs twice](bug-2003-a-template-without-a-uuid.md) | Fixed. |
+| [Bug 2006: a refused restore becomes a cold boot](bug-2006-a-refused-restore-boots.md) | Fixed. |
+| [Bug 2100: a host whose agent or store is down starts another host's domain](bug-2100-a-start-while-the-agent-is-down.md) | Fixed, unless the host has never heard of the domain. |
+| [Bug 2101: a client that goes round the door starts a second copy](bug-2101-a-start-round-the-door.md) | Fixed. |
+| [Bug 2102: a domain's old host starts it after `virsh migrate`](bug-2102-a-start-after-virsh-migrate.md) | Fixed. |
+| [Bug 2103: a domain starts elsewhere while its host is only declared down](bug-2103-a-host-that-is-only-declared-down.md) | Fixed. |
+| [Bug 2104: a new leader forgets a start on another host](bug-2104-a-new-leader-forgets-a-start.md) | Fixed. |
 | [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |
 | [Bug 2009: a short freeze lets `--fenced` pass for a live host](bug-2009-a-probe-that-did-not-finish.md) | Fixed. |
 | [Bug 2010: a restore revives a fence that was lifted](bug-2010-a-revived-fence.md) | Fixed. |

@@ -2386,7 +2386,11 @@ type UnmanagedDomain struct {
 	// This lasts from an adoption with --join until the domain is released.
 	Joined bool `protobuf:"varint,3,opt,name=joined,proto3" json:"joined,omitempty"`
 	// The host has the domain as adopted, and has heard of no release.
-	Adopted       bool `protobuf:"varint,4,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Adopted bool `protobuf:"varint,4,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// Of a held domain: libvirt has migrated it to a host that this one cannot name.
+	Migrated bool `protobuf:"varint,6,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	// The claim.Keys of the disks that it writes.
+	DiskKeys      []uint64 `protobuf:"varint,5,rep,packed,name=disk_keys,json=diskKeys,proto3" json:"disk_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2447,6 +2451,20 @@ func (x *UnmanagedDomain) GetAdopted() bool {
 		return x.Adopted
 	}
 	return false
+}
+
+func (x *UnmanagedDomain) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
+	}
+	return false
+}
+
+func (x *UnmanagedDomain) GetDiskKeys() []uint64 {
+	if x != nil {
+		return x.DiskKeys
+	}
+	return nil
 }
 
 // A Leftover is what a move has left of a domain that does not run on the host: a paused QEMU, or a definition.
@@ -3077,7 +3095,7 @@ func (x *StatusResponse) GetStartsByHand() []*StartByHand {
 	return nil
 }
 
-// A StartByHand is listed until libvirt has answered it, or the door has refused it.
+// A StartByHand is listed until libvirt has answered it, or its hook has refused it.
 type StartByHand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3087,7 +3105,9 @@ type StartByHand struct {
 	// ConfirmDomain has let it go on.
 	Allowed bool `protobuf:"varint,4,opt,name=allowed,proto3" json:"allowed,omitempty"`
 	// A definition with only the disks that the start would open. Left out: the start is not to be answered yet.
-	Disks         string `protobuf:"bytes,5,opt,name=disks,proto3" json:"disks,omitempty"`
+	Disks string `protobuf:"bytes,5,opt,name=disks,proto3" json:"disks,omitempty"`
+	// The domains whose claims it needs.
+	Vms           []string `protobuf:"bytes,6,rep,name=vms,proto3" json:"vms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3155,6 +3175,13 @@ func (x *StartByHand) GetDisks() string {
 		return x.Disks
 	}
 	return ""
+}
+
+func (x *StartByHand) GetVms() []string {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
 }
 
 // AdoptAll is what package follower needs besides the unmanaged domains.
@@ -5036,7 +5063,9 @@ type ShowDefinitionRequest struct {
 	// StartByHand.disks, for the host to judge by the rule for boots. Older agents ignore this.
 	OfferedDisks string `protobuf:"bytes,41,opt,name=offered_disks,json=offeredDisks,proto3" json:"offered_disks,omitempty"`
 	// The ledger's Definition.packed, if another host has saved it. It has the images that the domain had there. Older agents ignore this.
-	Predecessor   []byte `protobuf:"bytes,58,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor []byte `protobuf:"bytes,58,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// With hold_back: the claim is only lent to a start by hand. Without offered_disks, the answer is then empty.
+	Lend          bool `protobuf:"varint,70,opt,name=lend,proto3" json:"lend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5139,6 +5168,13 @@ func (x *ShowDefinitionRequest) GetPredecessor() []byte {
 		return x.Predecessor
 	}
 	return nil
+}
+
+func (x *ShowDefinitionRequest) GetLend() bool {
+	if x != nil {
+		return x.Lend
+	}
+	return false
 }
 
 type ShowDefinitionResponse struct {
@@ -5259,7 +5295,9 @@ type Definition struct {
 	// libvirt deletes the state of the domain's TPM when the domain ends.
 	TpmIsTransient bool `protobuf:"varint,10,opt,name=tpm_is_transient,json=tpmIsTransient,proto3" json:"tpm_is_transient,omitempty"`
 	// The domain has since been undefined on `host`, and not by Ferry. The controller fills this in.
-	Undefined     bool `protobuf:"varint,40,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	Undefined bool `protobuf:"varint,40,opt,name=undefined,proto3" json:"undefined,omitempty"`
+	// The claim.Keys of the disks that it writes.
+	DiskKeys      []uint64 `protobuf:"varint,70,rep,packed,name=disk_keys,json=diskKeys,proto3" json:"disk_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5369,6 +5407,13 @@ func (x *Definition) GetUndefined() bool {
 		return x.Undefined
 	}
 	return false
+}
+
+func (x *Definition) GetDiskKeys() []uint64 {
+	if x != nil {
+		return x.DiskKeys
+	}
+	return nil
 }
 
 type NoteDefinitionSavedRequest struct {
@@ -7559,12 +7604,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"OtherGuest\x12\x19\n" +
 	"\x03pid\x18\x01 \x01(\x05B\a\xbaH\x04\x1a\x02(\x00R\x03pid\x12\"\n" +
-	"\aprogram\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x01R\aprogram\"\x8f\x01\n" +
+	"\aprogram\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x01R\aprogram\"\xd9\x01\n" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
 	"\x06joined\x18\x03 \x01(\bR\x06joined\x12\x18\n" +
-	"\aadopted\x18\x04 \x01(\bR\aadopted\"\x8c\x01\n" +
+	"\aadopted\x18\x04 \x01(\bR\aadopted\x12\x1a\n" +
+	"\bmigrated\x18\x06 \x01(\bR\bmigrated\x12,\n" +
+	"\tdisk_keys\x18\x05 \x03(\x04B\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x042\x02(\x00R\bdiskKeys\"\x8c\x01\n" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
@@ -7633,13 +7680,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01J\x04\b2\x103\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.ferry.agent.v1.AllowanceR\x05value:\x028\x01J\x04\b2\x103\"\xe7\x01\n" +
 	"\vStartByHand\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12-\n" +
 	"\x05token\x18\x03 \x01(\tB\x17\xbaH\x14r\x122\x10^[A-Z0-9]{0,64}$R\x05token\x12\x18\n" +
 	"\aallowed\x18\x04 \x01(\bR\aallowed\x12\x1f\n" +
-	"\x05disks\x18\x05 \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\x05disks\"\xb2\x01\n" +
+	"\x05disks\x18\x05 \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\x05disks\x12\"\n" +
+	"\x03vms\x18\x06 \x03(\tB\x10\xbaH\r\x92\x01\n" +
+	"\x10\x80\b\"\x05r\x03(\x80\x02R\x03vms\"\xb2\x01\n" +
 	"\bAdoptAll\x125\n" +
 	"\x0emax_silence_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\fmaxSilenceNs\x12+\n" +
@@ -7803,7 +7852,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xbb\x02\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\xcf\x02\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
@@ -7815,7 +7864,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\aoutline\x18\x15 \x01(\bR\aoutline\x12\x14\n" +
 	"\x05stays\x18% \x01(\bR\x05stays\x12.\n" +
 	"\roffered_disks\x18) \x01(\tB\t\xbaH\x06r\x04(\x80\x80\bR\fofferedDisks\x12 \n" +
-	"\vpredecessor\x18: \x01(\fR\vpredecessor\"\xd5\x02\n" +
+	"\vpredecessor\x18: \x01(\fR\vpredecessor\x12\x12\n" +
+	"\x04lend\x18F \x01(\bR\x04lend\"\xd5\x02\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
@@ -7826,7 +7876,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x13storage_has_stalled\x18\x15 \x01(\bR\x11storageHasStalled\x12\x1c\n" +
 	"\tundefined\x18( \x01(\bR\tundefined\x12*\n" +
 	"\vstale_image\x18) \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\n" +
-	"staleImage\"\x9a\x03\n" +
+	"staleImage\"\xc8\x03\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +
@@ -7841,7 +7891,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05heirs\x18\t \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(@R\x05heirs\x12(\n" +
 	"\x10tpm_is_transient\x18\n" +
 	" \x01(\bR\x0etpmIsTransient\x12\x1c\n" +
-	"\tundefined\x18( \x01(\bR\tundefined\"h\n" +
+	"\tundefined\x18( \x01(\bR\tundefined\x12,\n" +
+	"\tdisk_keys\x18F \x03(\x04B\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x042\x02(\x00R\bdiskKeys\"h\n" +
 	"\x1aNoteDefinitionSavedRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +

@@ -56,7 +56,7 @@ type definitionState struct {
 	noted     libvirt.Revision // that shared storage is known to have
 	looksOwed int              // for later edits
 
-	held       bool
+	held, lent bool
 	heldBackAt time.Time
 	idleRounds int // since it had a copy
 
@@ -88,9 +88,10 @@ func (h *Host) AdoptedDomains(incarnation string) (unsaved []string, held []libv
 	h.definitions.mu.Lock()
 	defer h.definitions.mu.Unlock()
 	for name, d := range fleet.InOrder(h.definitions.byVM) {
-		if d.held {
+		if d.held || d.lent {
 			held = append(held, d.Marker)
-		} else if d.UUID != "" && !d.Arriving && (d.saved != d.version || d.savedUnder != incarnation || time.Since(d.savedAt) > resaveInterval) {
+		}
+		if !d.held && d.UUID != "" && !d.Arriving && (d.saved != d.version || d.savedUnder != incarnation || time.Since(d.savedAt) > resaveInterval) {
 			unsaved = append(unsaved, name)
 		}
 	}
@@ -156,6 +157,11 @@ func (h *Host) HoldBack(ctx context.Context, vm fleet.Spec) error {
 	})
 }
 
+// Lend is for a domain that is about to be started by hand, on another host or under another UUID.
+func (h *Host) Lend(ctx context.Context, vm fleet.Spec) error {
+	return h.whileAbsent(ctx, vm.Name, func() error { return h.config.Domains.Lend(ctx, vm) })
+}
+
 // ConfirmDomain is for a held domain of which the leader knows that no other host runs it. mayConfirm
 // fails if a later request has overtaken that word.
 func (h *Host) ConfirmDomain(ctx context.Context, name string, mayConfirm func() error) error {
@@ -163,7 +169,7 @@ func (h *Host) ConfirmDomain(ctx context.Context, name string, mayConfirm func()
 		held := h.definitions.get(name)
 		record, released, err := h.readDomain(ctx, name, held.UUID)
 		switch vm, err := record.VM, cmp.Or(err, mayConfirm()); {
-		case err != nil || !held.held:
+		case err != nil || !held.held && !held.lent:
 			return err
 		case released:
 			h.config.Log.Warn("a domain is no longer Ferry's, and may run on another host, so its autostart is turned off", "vm", name)
@@ -211,8 +217,9 @@ func (h *Host) keepWatchingDefinitions() {
 				_ = domains.Adoptions().Confirm(m) // the move's marker holds the domain back instead
 			}
 			kept, held := moving || domains.Holds(m.Name), !domains.Adoptions().IsConfirmed(m.UUID)
-			version := h.VersionOf(m)
+			version, lent := h.VersionOf(m), domains.Adoptions().IsLent(m.UUID)
 			h.definitions.edit(m.Name, func(d *definitionState) {
+				d.lent = lent && !kept
 				if d.Marker, d.version, d.held, d.idleRounds = m, version, held, d.idleRounds+1; kept {
 					d.idleRounds = 0
 				}
@@ -314,6 +321,9 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 		if err == nil && elsewhere && undefine && !h.RunsUnmanaged(m.Name) {
 			err = domains.Undefine(h.ctx, specOf(m), move)
 		} else if err == nil && elsewhere {
+			if err := domains.Adoptions().Lend(m.UUID); err != nil { // or its definition would start while Ferry is down
+				return err
+			}
 			if !h.RunsUnmanaged(m.Name) { // its last writes are now another host's to know
 				if _, err := domains.Recorder().Forget(m.UUID, libvirt.History{}); err != nil {
 					return err

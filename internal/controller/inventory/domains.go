@@ -14,6 +14,7 @@ type Domains struct {
 	inv *Inventory
 
 	edited map[string]uint32 // by domain: the sequence that NoteEdited was given
+	index  lockedIndex
 }
 
 // Unmanaged returns a blocker for each such domain of a host, and for any other guest that a search has found there.

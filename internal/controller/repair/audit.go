@@ -138,6 +138,12 @@ func (m *Mender) auditDomains() (wrong []*ferryv1.WrongRecord) {
 				Remedy: fmt.Sprintf("if it is meant to run there: ferry vm adopt %s --at %s; if not, end that copy with virsh", vm.Name, h.Name),
 			})
 		}
+		for _, twin := range m.Fleet.Domains.RunningTwins(h.Name) {
+			wrong = append(wrong, &ferryv1.WrongRecord{
+				Vm: twin.Of.Name, Problem: fmt.Sprintf("the domain %s on %s writes a disk of %s, which runs on %s", twin.Name, h.Name, twin.Of.Name, twin.Of.Host),
+				Remedy: "end the wrong one with virsh destroy, and check the disk; if both are meant to write it, make it <shareable/> in both",
+			})
+		}
 		for _, held := range h.Report.Copies {
 			if held.Unplugged && !h.Report.Silent() {
 				wrong = append(wrong, Unplugged(held.Vm))

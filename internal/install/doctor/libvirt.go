@@ -34,7 +34,7 @@ func examineLibvirt(ctx context.Context, daemon libvirt.Daemon, markers libvirt.
 		err = conn.CheckHook(markers)
 	}
 	if err == nil && conn.CheckHookIsCurrent(markers) != nil {
-		err = warnf("%s is that of the last release, with which a restart of libvirtd can kill a domain; install this release's package", libvirt.HookPath)
+		err = warnf("%s is that of the last release, with which a restart of libvirtd can kill a domain, or virsh start a second copy; install this release's package", libvirt.HookPath)
 	}
 	if errors.Is(err, libvirt.ErrNoAnswer) && len(running) == 0 {
 		err = warning{err}

@@ -35,6 +35,9 @@ const MaxChanges = 512
 // and a TPM's keys, so the store shows it to no viewer, reflector or host.
 const DefinitionPrefix = "definition/"
 
+// DomainIndexPrefix begins the names of the documents that have the claim.Index. Every host may read them.
+const DomainIndexPrefix = "domain-index/"
+
 // IntentsPrefix and a host's name are that of the one document that the host may read and write.
 // MaxIntentsBytes leaves room for about 1,000 domains.
 const (

@@ -145,6 +145,23 @@ func (c Config) HoldBack(ctx context.Context, vm fleet.Spec) error {
 	if err := c.Adoptions().Hold(vm.Domain.UUID); err != nil {
 		return err
 	}
+	return c.checkIsOff(ctx, vm)
+}
+
+// Lend is HoldBack for a domain that stays this host's. A start that it keeps back asks the leader, and is not deferred.
+func (c Config) Lend(ctx context.Context, vm fleet.Spec) error {
+	wasLent := c.Adoptions().IsLent(vm.Domain.UUID)
+	err := c.Adoptions().Lend(vm.Domain.UUID)
+	if err == nil {
+		err = c.checkIsOff(ctx, vm)
+	}
+	if err != nil && !wasLent {
+		err = errors.Join(err, c.Adoptions().EndLoan(vm.Domain.UUID))
+	}
+	return err
+}
+
+func (c Config) checkIsOff(ctx context.Context, vm fleet.Spec) error {
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		status, err := daemon.Status(domain)
 		if err == nil && status != libvirt.Absent {
@@ -266,6 +283,9 @@ func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fle
 	if _, err := c.Resolve(ctx, Leftover{Name: vm.Name, UUID: vm.Domain.UUID}, ThisHost); err != nil {
 		return err
 	}
+	if err := c.Adoptions().EndLoan(vm.Domain.UUID); err != nil { // the leader has found no other copy
+		return err
+	}
 	ctx, hangUp := context.WithTimeout(ctx, bootTimeout)
 	defer hangUp()
 	daemon, err := c.Daemon.Dial(ctx)
@@ -379,7 +399,7 @@ func startError(err error) error {
 // Confirm lets libvirt start a held domain again. If the hook has refused a start in the meantime,
 // Confirm starts the domain.
 func (c Config) Confirm(ctx context.Context, vm fleet.Spec) error {
-	if err := c.NoteAdopted(vm, false); err != nil || !c.Adoptions().TakeDeferred(vm.Domain.UUID) {
+	if err := errors.Join(c.NoteAdopted(vm, false), c.Adoptions().EndLoan(vm.Domain.UUID)); err != nil || !c.Adoptions().TakeDeferred(vm.Domain.UUID) {
 		return err
 	}
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error { return daemon.DomainCreate(domain) })

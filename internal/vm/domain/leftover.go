@@ -88,6 +88,7 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 	}
 	domain := libvirt.Handle(l.Name, l.UUID)
 	active, err := daemon.DomainIsActive(domain)
+	wasDefined := err == nil
 	if err == nil && active == 0 {
 		err = concealCopies(daemon, domain)
 	}
@@ -105,6 +106,9 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 		return false, nil
 	}
 	marker, _ := c.Markers.Read(l.UUID)
+	if adoption, _ := c.Adoptions().Find(l.UUID); err == nil && owner == ThisHost && adoption.Arriving && wasDefined {
+		err = c.NoteAdopted(l.spec(), false) // the handover has given this host the claim
+	}
 	if err == nil {
 		err = c.unmark(l.spec())
 	}

@@ -107,11 +107,12 @@ func (a Adoptions) Remove(id string) error {
 	adoption, _ := a.Find(id)
 	defer a.endLeaving(Marker{Name: adoption.Name, UUID: id}) // last, so that a change which has waited finds the domain gone
 	a.TakeDeferred(id)
+	a.TakeDeferred(id + refusedSuffix)
 	a.NoteUndefined(id, false)
 	if err := removeImageLog(a.imageLog(id), nil); err != nil {
 		return err
 	}
-	return errors.Join(a.NoteStays(id, false), a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id+recordsSuffix), a.adopted.Remove(id), a.adopted.Remove(id+imagesSuffix), a.confirmed.Remove(id+markedSuffix), a.ForgetRun(id), a.Hold(id))
+	return errors.Join(a.NoteStays(id, false), a.adopted.Remove(id+logSuffix), a.adopted.Remove(id+transientSuffix), a.adopted.Remove(id+recordsSuffix), a.adopted.Remove(id), a.adopted.Remove(id+imagesSuffix), a.confirmed.Remove(id+markedSuffix), a.ForgetRun(id), a.Hold(id), a.EndLoan(id))
 }
 
 // logSuffix names the file that tells the hook where a domain's ImageLog is. The file is empty if

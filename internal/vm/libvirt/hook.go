@@ -152,17 +152,17 @@ func IsPlaceholder(definition string) bool {
 
 // What the hook says to the probe if the daemon has it under both names.
 const (
-	hookIsWhole   = "This hook is also the daemon's. It holds adopted domains." // 0.2.0's says only this
-	HookIsCurrent = hookIsWhole + " It runs Ferry's program."
+	HookIsWhole   = "This hook is also the daemon's. It holds adopted domains." // 0.2.0's says only this
+	HookIsCurrent = HookIsWhole + " It runs Ferry's program."
 )
 
 // CheckHook fails unless the daemon obeys these markers, and will call the hook when it starts. It asks the daemon to start a domain that has one.
 func (c *Conn) CheckHook(m Markers) error {
-	_, err := hookWorks.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, hookIsWhole) })
+	_, err := hookWorks.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, HookIsWhole) })
 	return err
 }
 
-// CheckHookIsCurrent also fails for the hook of 0.2.0, which is a script that never runs package hook.
+// CheckHookIsCurrent also fails for an earlier hook, which lets a host start another host's domain.
 func (c *Conn) CheckHookIsCurrent(m Markers) error {
 	_, err := hookIsCurrent.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, HookIsCurrent) })
 	return err

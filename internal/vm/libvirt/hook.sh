@@ -11,10 +11,13 @@ data=${markers%/*}
 ferry=$data/hook
 [ -x "$ferry" ] || ferry=/usr/bin/ferry
 
+# For `ferry doctor`: this stub passes on every domain.
+export FERRY_HOOK_SEES_ALL=1
+
 # libvirt kills a running domain if a hook fails at `reconnect`, so every other call ends here.
 case $2/$3 in
 prepare/begin | start/begin) ;;
-started/begin | stopped/end | migrate/begin) trap 'exit 0' EXIT ;; # these only keep a record
+started/begin | stopped/end | migrate/begin | restore/begin) trap 'exit 0' EXIT ;; # these only keep a record
 start/-)
 	"$ferry" libvirt-hook daemon "$markers" "$PPID"
 	exit 0
@@ -26,10 +29,18 @@ esac
 definition=$(cat)
 id=$(printf '%s\n' "$definition" | sed -n '0,/^  <uuid>/s|^  <uuid>\([0-9a-f-]*\)</uuid>$|\1|p')
 
-# A domain that is not Ferry's does not depend on the program. One that is starts only if the program agrees.
+# One of this host's adopted domains starts only if the program agrees.
 for file in "$markers/$id" "/etc/libvirt/ferry-adopted/$id" "$data/adopted/$id" "$data/joined/$id"; do
 	if [ -f "$file" ]; then
 		printf '%s\n' "$definition" | "$ferry" libvirt-hook "$2" "$markers" "$id"
 		exit
 	fi
 done
+
+# Any other may be a copy of another host's. It does not depend on the program, but obeys its refusal.
+case $2 in
+start) exit 0 ;;
+started | stopped) [ -f "/run/libvirt/ferry-door/start-$id" ] || exit 0 ;;
+esac
+printf '%s\n' "$definition" | "$ferry" libvirt-hook "$2" "$markers" "$id"
+[ $? -ne 3 ]

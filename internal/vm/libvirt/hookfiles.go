@@ -44,7 +44,7 @@ func (m Markers) adoptedBeside() Markers {
 // NoteUnseenEnds closes the record of images of each adopted domain that has ended without the
 // hook, as in a power cut. It must come before anybody can edit a definition.
 func (m Markers) NoteUnseenEnds() (err error) {
-	for _, domain := range append(AdoptionsOf(DefaultDaemon, m).All(), m.adoptedBeside().All()...) {
+	for _, domain := range m.AllAdopted() {
 		r := Recorder{DefaultDaemon, m, AdoptionsForHook(m, domain.UUID)}
 		if _, gone := os.Lstat(r.statusPath(domain.Name)); gone != nil {
 			err = errors.Join(err, r.Note(domain))

@@ -11,29 +11,28 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
-// This file holds an operator's start of another host's domain, until the leader has made sure that
-// no other host runs the domain or may start it, and that the start keeps to the rule for boots. The door
-// notes the start in a file, and locks that until libvirt has answered. The agent reports the locked files,
-// and writes the leader's answer beside them.
+// This file holds a start for which this host has no claim, until the leader has lent it one. The hook
+// notes the start in a file, which stays until the domain runs or has failed to. The agent reports those
+// files, and writes the leader's answer beside them.
 
-// A StartByHand is such a start.
+// A StartByHand is such a start. libvirt makes one at a time for each UUID.
 type StartByHand struct {
 	Marker
-	Token string `json:"-"`
-	Disks string `json:"disks"` // as DisksIn gives them
+	Token string   `json:"token"`
+	VMs   []string `json:"vms"`   // whose claims it needs
+	Disks string   `json:"disks"` // as DisksIn gives them
 }
 
 // MaxDisksBytes bounds StartByHand.Disks, as agent.proto does. A disk takes about 300 bytes for each of its images.
 const MaxDisksBytes = 128 << 10
 
 // DisksIn returns a definition with nothing but the disks of a domain's XML, or of a snapshot's.
-// Unlike Parse, it is for what an operator has written.
+// Unlike Parse, it minds nothing else in the text.
 func DisksIn(text string) (string, error) {
 	var found struct {
 		OfDomain   []libvirtxml.DomainDisk `xml:"devices>disk"`
@@ -53,6 +52,7 @@ func DisksIn(text string) (string, error) {
 
 // A StartAnswer is the leader's latest. It is zero until one has come.
 type StartAnswer struct {
+	Token   string `json:"token"`
 	Allowed bool   `json:"allowed,omitzero"`
 	Refusal string `json:"refusal,omitzero"`
 
@@ -63,58 +63,50 @@ type StartAnswer struct {
 // IsFinal reports whether the start need wait for no later answer.
 func (a StartAnswer) IsFinal() bool { return a.Allowed || a.StaleImage != "" }
 
+// The hook's stub knows startPrefix too.
 const startPrefix, answerPrefix = "start-", "answer-"
 
-// BeginStart has Starts list a start, until end is called or the process dies.
-func (d Door) BeginStart(domain Marker, disks string) (token string, end func(), err error) {
-	token = rand.Text()
-	file, err := os.OpenFile(d.Path(startPrefix+token), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return "", nil, err
-	}
-	end = func() {
-		os.Remove(file.Name())
-		os.Remove(d.Path(answerPrefix + token))
-		file.Close()
-	}
-	if err := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), json.NewEncoder(file).Encode(StartByHand{Marker: domain, Disks: disks})); err != nil {
-		end()
-		return "", nil, err
-	}
-	return token, end, nil
+// BeginStart has Starts list a start until EndStart, and returns it with a new token.
+func (d Door) BeginStart(start StartByHand) (StartByHand, error) {
+	start.Token = rand.Text()
+	text, _ := json.Marshal(start) // of plain fields, so it cannot fail
+	return start, errors.Join(os.MkdirAll(string(d), 0o700), durable.WriteFile(d.Path(startPrefix+start.UUID), text))
+}
+
+// EndStart is for a domain that Active lists, or that has failed to start.
+func (d Door) EndStart(id string) {
+	_ = os.Remove(d.Path(startPrefix + id)) // most starts have no file
+	_ = os.Remove(d.Path(answerPrefix + id))
 }
 
 // Starts lists the starts that have begun and not ended.
 func (d Door) Starts() (starts []StartByHand) {
 	paths, _ := filepath.Glob(d.Path(startPrefix + "*")) // the pattern is well formed
 	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			continue // it has just ended
-		}
-		start := StartByHand{Token: strings.TrimPrefix(filepath.Base(path), startPrefix)}
-		if unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil && json.NewDecoder(file).Decode(&start) == nil {
+		var start StartByHand
+		if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &start) == nil && path == d.Path(startPrefix+start.UUID) {
 			starts = append(starts, start)
 		}
-		file.Close()
 	}
 	return starts
 }
 
 // AnswerStart does nothing if the start has ended, or has its final answer.
-func (d Door) AnswerStart(token string, answer func(StartByHand) StartAnswer) error {
+func (d Door) AnswerStart(token string, judge func(StartByHand) StartAnswer) error {
 	for _, start := range d.Starts() {
-		if start.Token == token && !d.AnswerTo(token).IsFinal() {
-			text, _ := json.Marshal(answer(start)) // of plain fields, so it cannot fail
-			return durable.WriteFile(d.Path(answerPrefix+token), text)
+		if start.Token == token && !d.AnswerTo(start).IsFinal() {
+			answer := judge(start)
+			answer.Token = token
+			text, _ := json.Marshal(answer) // of plain fields, so it cannot fail
+			return durable.WriteFile(d.Path(answerPrefix+start.UUID), text)
 		}
 	}
 	return nil
 }
 
 // AnswerTo returns what AnswerStart was last given.
-func (d Door) AnswerTo(token string) (answer StartAnswer) {
-	if text, err := os.ReadFile(d.Path(answerPrefix + token)); err != nil || json.Unmarshal(text, &answer) != nil {
+func (d Door) AnswerTo(start StartByHand) (answer StartAnswer) {
+	if text, err := os.ReadFile(d.Path(answerPrefix + start.UUID)); err != nil || json.Unmarshal(text, &answer) != nil || answer.Token != start.Token {
 		return StartAnswer{}
 	}
 	return answer

@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/proof"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
 // A Manager looks after the domains during one term. It is safe for concurrent use.
@@ -32,6 +33,9 @@ type Manager struct {
 	proof   *proof.Prover
 	survey  *disksurvey.Survey
 	hasGoal func(vm string) bool
+
+	index storedIndex
+	loans loans
 
 	shown struct {
 		sync.Mutex
@@ -42,15 +46,17 @@ type Manager struct {
 // New returns a Manager. hasGoal reports whether a command is at work on a VM.
 func New(t *leader.Term, prover *proof.Prover, survey *disksurvey.Survey, hasGoal func(vm string) bool) *Manager {
 	m := &Manager{Term: t, proof: prover, survey: survey, hasGoal: hasGoal}
-	m.shown.latest = map[string]int64{}
+	m.shown.latest, m.loans.byVM = map[string]int64{}, map[string]runner{}
+	m.index.head, m.index.unsaved = claim.Head{}, map[string]bool{}
 	return m
 }
 
-// Forget keeps any answer that is on its way from being stored for a deleted domain.
-func (m *Manager) Forget(name string) {
+// Forget takes a deleted domain out of the index, and keeps any answer that is on its way from being stored.
+func (m *Manager) Forget(ctx context.Context, name string) {
 	m.shown.Lock()
-	defer m.shown.Unlock()
 	delete(m.shown.latest, name)
+	m.shown.Unlock()
+	_ = m.storeKeys(ctx, name, nil) // or else keepIndexing does
 }
 
 // KeepDefinitions saves the definitions that have changed, and confirms the held domains that are
@@ -59,10 +65,12 @@ func (m *Manager) KeepDefinitions() {
 	var visits sync.WaitGroup
 	defer visits.Wait()
 	visits.Go(m.keepFindingUnsaved)
+	visits.Go(m.keepIndexing)
+	visits.Go(m.keepAnsweringStarts)
 	var busy sync.Map
 	slots := make(chan struct{}, leader.HostsAskedAtOnce)
 	hasNews := func(h *inventory.Host) bool {
-		return len(h.Report.UnsavedDefinitions)+len(h.Report.HeldDomains)+len(h.Report.StartsByHand) > 0 && h.Report.Answered()
+		return len(h.Report.UnsavedDefinitions)+len(h.Report.HeldDomains) > 0 && h.Report.Answered()
 	}
 	for wait.For(m.Ctx, definitionsInterval) {
 		for _, h := range m.Fleet.HostsWhere(hasNews) {
@@ -88,11 +96,6 @@ func (m *Manager) visit(h inventory.Host) (err error) {
 		defer cancel()
 		if now, _ := m.Fleet.Host(h.Name); now.Report.Answered() {
 			err = errors.Join(err, do(ctx))
-		}
-	}
-	for _, start := range h.Report.StartsByHand {
-		if !start.Allowed && start.Disks != "" {
-			each(func(ctx context.Context) error { return m.answerStart(ctx, h.Name, start) })
 		}
 	}
 	for _, held := range h.Report.HeldDomains {

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,45 +21,126 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file keeps to one running copy when an operator starts a domain with libvirt, on another host than its own.
-//
-// That host lists the start first, and then the running domain. While it lists either, no other host
-// boots the domain, and the domain's own host stays held.
+// This file lends a domain's claim to a host whose libvirt is about to start the same VM.
 
-// answerStart tells a host's door whether a start may go on.
-func (m *Manager) answerStart(ctx context.Context, host string, start *agentv1.StartByHand) error {
+// keepAnsweringStarts returns when the term ends. No start waits for another, or for a visit of its
+// host: that may be waiting for the very domain, which libvirt has locked for its hook.
+func (m *Manager) keepAnsweringStarts() {
+	var answers sync.WaitGroup
+	defer answers.Wait()
+	var busy sync.Map
+	slots := make(chan struct{}, leader.HostsAskedAtOnce)
+	for wait.For(m.Ctx, definitionsInterval) {
+		m.endLoans()
+		for _, h := range m.Fleet.HostsWhere(func(h *inventory.Host) bool { return len(h.Report.StartsByHand) > 0 && h.Report.Answered() }) {
+			for _, start := range h.Report.StartsByHand {
+				if start.Allowed || start.Disks == "" {
+					continue
+				}
+				if _, taken := busy.LoadOrStore(h.Name+start.Token, true); taken {
+					continue
+				}
+				answers.Go(func() {
+					defer busy.Delete(h.Name + start.Token)
+					slots <- struct{}{}
+					err := m.answerStart(h.Name, start)
+					if <-slots; err != nil {
+						slog.Debug("cannot yet answer a start by hand", "host", h.Name, "vm", start.Name, "error", err)
+					}
+					wait.For(m.Ctx, reanswerInterval)
+				})
+			}
+		}
+	}
+}
+
+// answerStart tells a host's hook whether a start may go on.
+func (m *Manager) answerStart(host string, start *agentv1.StartByHand) error {
+	ctx, cancel := context.WithTimeout(m.Ctx, leader.FollowRestartTimeout)
+	defer cancel()
 	answer := &agentv1.ConfirmDomainRequest{Vm: start.Name, Term: m.Fleet.Term(), Start: start.Token}
-	if err := m.clearWayFor(ctx, host, start, answer); err != nil {
-		answer.Refusal, _, _ = strings.Cut(err.Error(), "\n") // the door has its own advice
+	if answer.Term != nil {
+		answer.Term.Request = 0 // the token orders it, and a request below to the same host must not overtake it
+	}
+	for _, name := range start.Vms {
+		if err := m.clearWayFor(ctx, name, runner{host, start.Name, start.Uuid}, start.Disks, answer); err != nil {
+			answer.Refusal, _, _ = strings.Cut(err.Error(), "\n") // the hook has its own advice
+			break
+		}
 	}
 	_, err := m.Fleet.AgentOf(host).ConfirmDomain(ctx, connect.NewRequest(answer))
 	return err
 }
 
-// clearWayFor has the domain's own host hold the domain back, and judge the start's images for the answer.
+// clearWayFor has the domain's own host lend its claim, and judge the start's images for the answer.
 // That host's word counts, and not the record's, since libvirt starts a domain while its agent is down.
-func (m *Manager) clearWayFor(ctx context.Context, host string, start *agentv1.StartByHand, answer *agentv1.ConfirmDomainRequest) (err error) {
-	vm, _ := m.Fleet.VM(start.Name)
-	owner, _ := m.Fleet.Host(vm.Host)
-	switch {
-	case vm.Domain.UUID != start.Uuid || vm.Host == host:
-		return errors.New("its record has just changed")
-	case owner.Down: // its hook holds the domain back when it returns
-		answer.Saved, err = m.savedWithLatestImages(ctx, vm)
+func (m *Manager) clearWayFor(ctx context.Context, name string, to runner, disks string, answer *agentv1.ConfirmDomainRequest) (err error) {
+	vm, _ := m.Fleet.VM(name)
+	if err := cmp.Or(m.checkIsAtRest(ctx, vm), m.checkHasNoGoal(vm)); err != nil {
 		return err
-	case vm.Move.UnderWay() || m.hasGoal(vm.Name):
-		return errors.New("it is being moved, started or stopped")
+	}
+	if err := m.lend(ctx, vm, to); err != nil {
+		return err
+	}
+	if err := m.checkHasNoGoal(vm); err != nil { // one that begins later finds the loan
+		return err
+	}
+	isItself := to.UUID == vm.Domain.UUID
+	keepsToImages := (isItself || to.Name == vm.Name) && to.Host != vm.Host // a domain of another name has a life of its own
+	switch owner, _ := m.Fleet.Host(vm.Host); {
+	case m.isFenced(owner): // its hook holds the domain back when it returns
+		if keepsToImages {
+			answer.Saved, err = m.savedWithLatestImages(ctx, vm)
+		}
+	case keepsToImages:
+		var shown *agentv1.ShowDefinitionResponse
+		shown, err = m.askAndSave(ctx, vm, &agentv1.ShowDefinitionRequest{HoldBack: true, Lend: true, OfferedDisks: disks})
+		answer.StaleImage = cmp.Or(answer.StaleImage, shown.GetStaleImage())
+	case !isItself:
+		request := &agentv1.ShowDefinitionRequest{Vm: vm.Name, Term: m.Fleet.Term(), HoldBack: true, Lend: true}
+		_, err = m.Fleet.AgentOf(vm.Host).ShowDefinition(ctx, connect.NewRequest(request))
+		err = outcome.FromAgent("hold back "+vm.Name, vm.Host, err)
+	}
+	return err
+}
+
+// checkIsAtRest fails unless a domain's host is fenced, or can say that the domain does not run.
+func (m *Manager) checkIsAtRest(ctx context.Context, vm fleet.VM) error {
+	switch owner, _ := m.Fleet.Host(vm.Host); {
+	case vm.Hypervisor != fleet.Libvirt:
+		return errors.New("its record has just changed")
+	case m.isFenced(owner) && !vm.Move.UnderWay():
+		return m.checkNoHostHasCopy(vm)
+	case m.isFenced(owner):
+		if other, _ := m.Fleet.Host(vm.Move.To); !other.Report.Answered() && !m.isFenced(other) {
+			return fmt.Errorf("it was moving to %s, which does not answer; if it is off, run `ferry host down %[1]s --fenced`", other.Name)
+		}
+		return m.checkNoHostHasCopy(vm)
+	case owner.Report.Answered() && owner.Report.Runs(vm.Name):
+		return fmt.Errorf("it is running on %s", vm.Host)
+	case vm.Move.UnderWay():
+		return errors.New("it is being moved")
 	case !owner.Report.Answered():
 		return fmt.Errorf("%s does not answer; if it is off, run `ferry host down %[1]s --fenced`", vm.Host)
-	case owner.Report.CopyOf(vm.Name) != nil:
-		return fmt.Errorf("it is running on %s", vm.Host)
 	}
-	if err := cmp.Or(m.CheckLibvirtRunsNoCopy(vm, host), m.proof.CheckRunsNowhereElse(ctx, vm, false)); err != nil {
-		return err
+	return m.proof.CheckRunsNowhereElse(ctx, vm, false)
+}
+
+func (m *Manager) checkNoHostHasCopy(vm fleet.VM) error {
+	if hosts := m.Fleet.HostsWhere(func(h *inventory.Host) bool { return !h.IsOff() && h.Report.CopyOf(vm.Name) != nil }); len(hosts) > 0 {
+		return fmt.Errorf("%s has a copy of it", hosts[0].Name)
 	}
-	shown, err := m.askAndSave(ctx, vm, &agentv1.ShowDefinitionRequest{HoldBack: true, OfferedDisks: start.Disks})
-	answer.StaleImage = shown.GetStaleImage()
-	return err
+	return nil
+}
+
+// checkHasNoGoal also fails if a goal has come and gone since the record was read.
+func (m *Manager) checkHasNoGoal(vm fleet.VM) error {
+	if hasGoal := m.hasGoal(vm.Name); !hasGoal {
+		if now, _ := m.Fleet.VM(vm.Name); now.Host == vm.Host && now.Sequence == vm.Sequence {
+			return nil
+		}
+	}
+	return errors.New("it is being moved, started or stopped")
 }
 
 // savedWithLatestImages returns the ledger's copy of a domain's definition, which says so if the domain may have
@@ -76,23 +158,6 @@ func (m *Manager) savedWithLatestImages(ctx context.Context, vm fleet.VM) (packe
 		return saved.Pack(), nil
 	}
 	return stored.Packed, nil
-}
-
-// CheckLibvirtRunsNoCopy fails if a domain has been started without Ferry, or is about to be, on any host but one.
-func (m *Manager) CheckLibvirtRunsNoCopy(vm fleet.VM, except string) error {
-	isIt := func(domain *agentv1.UnmanagedDomain) bool { return domain.Uuid == vm.Domain.UUID }
-	startsIt := func(start *agentv1.StartByHand) bool { return start.Uuid == vm.Domain.UUID }
-	runs := func(h *inventory.Host) bool {
-		return h.Name != except && !(h.Down && h.Report.Silent()) &&
-			(slices.ContainsFunc(h.Report.Unmanaged, isIt) || slices.ContainsFunc(h.Report.StartsByHand, startsIt))
-	}
-	if vm.Hypervisor != fleet.Libvirt {
-		return nil
-	}
-	if hosts := m.Fleet.HostsWhere(runs); len(hosts) > 0 {
-		return outcome.Refusef("libvirt runs %s on %s\n  try: ferry vm adopt %[1]s --at %[2]s", vm.Name, hosts[0].Name)
-	}
-	return nil
 }
 
 // AwaitTakeBack waits until Ferry manages a domain that libvirt has just started, since a stop can end
@@ -114,7 +179,7 @@ func (m *Manager) AwaitTakeBack(ctx context.Context, name string) error {
 			return outcome.Refusef("libvirt runs %s on %s with an edited interface, so Ferry does not manage it\n  try: virsh shutdown %[1]s on %[2]s", name, vm.Host)
 		}
 		mayBeTakenBack := host.Report.Answered() && host.Report.RunsUnmanaged(name)
-		if err := m.CheckLibvirtRunsNoCopy(vm.VM, ""); err == nil || !mayBeTakenBack || time.Now().After(until) {
+		if err := m.checkHasEnded(vm.VM); err == nil || !mayBeTakenBack || time.Now().After(until) {
 			return err
 		}
 		if !wait.For(ctx, definitionsInterval) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
 // This file keeps the ledger's copy of each domain's definition, and decides when a domain may boot from it.
@@ -29,14 +30,20 @@ func (m *Manager) storeDefinition(ctx context.Context, vm fleet.VM, definition *
 	m.shown.Lock()
 	m.shown.latest[vm.Name] = max(m.shown.latest[vm.Name], request)
 	m.shown.Unlock()
-	return m.Ledger.UpdateDocument(ctx, ledgerv1.DefinitionPrefix+vm.Name, func(old []byte) ([]byte, error) {
+	var isLatest bool
+	err := m.Ledger.UpdateDocument(ctx, ledgerv1.DefinitionPrefix+vm.Name, func(old []byte) ([]byte, error) {
 		m.shown.Lock()
 		defer m.shown.Unlock()
-		if now, _ := m.Fleet.VM(vm.Name); now.Host != vm.Host || m.shown.latest[vm.Name] != request {
+		now, _ := m.Fleet.VM(vm.Name)
+		if isLatest = now.Host == vm.Host && m.shown.latest[vm.Name] == request; !isLatest {
 			return old, nil
 		}
 		return proto.Marshal(definition)
 	})
+	if err != nil || !isLatest {
+		return err
+	}
+	return m.storeKeys(ctx, vm.Name, claim.KeysOf(vm.Domain.UUID, definition.DiskKeys))
 }
 
 // storedDefinition is nil if the ledger has none.

@@ -8,6 +8,12 @@ const (
 	definitionsInterval = 250 * time.Millisecond
 	revisitInterval     = 2 * time.Second
 
+	// reanswerInterval is how soon a start by hand that has been refused is looked at again. It is a guess.
+	reanswerInterval = 500 * time.Millisecond
+
+	// shardsInAWrite keeps a write of the index of 100,000 domains under about 1 MiB.
+	shardsInAWrite = 8
+
 	// findUnsavedInterval is how often the leader looks for shut-off domains whose hosts have saved no definition. It is a guess.
 	findUnsavedInterval = 5 * time.Second
 

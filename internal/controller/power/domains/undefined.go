@@ -45,7 +45,7 @@ func (m *Manager) WasDeleted(ctx context.Context, vm inventory.VM, ranHere bool)
 	if !hasEnded || vm.Move.UnderWay() || m.hasGoal(vm.Name) {
 		return false, nil
 	}
-	if err := m.CheckLibvirtRunsNoCopy(vm.VM, ""); err != nil {
+	if err := m.checkHasEnded(vm.VM); err != nil {
 		return false, err
 	}
 	if ranHere && vm.State == ferryv1.Stopped {

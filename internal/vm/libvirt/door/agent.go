@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
 // This file is how the door reaches the ledger: it asks the host's agent, one question on each connection.
@@ -26,17 +27,18 @@ type Agent interface {
 	// AwaitOwner waits for a domain's move to end. It returns the domain's host, unless that is this one.
 	AwaitOwner(ctx context.Context, domain libvirt.Marker) (other string, err error)
 
-	// FindOwner returns the host to which the ledger gives a domain, if that is another.
-	FindOwner(ctx context.Context, domain libvirt.Marker) (other string, err error)
+	// ReadRecords renews the host's index for a domain's keys. It returns the records of the names that
+	// the index then gives, and of the domain's own.
+	ReadRecords(ctx context.Context, domain libvirt.Marker, keys []claim.Key) (map[string]Record, error)
 }
 
 type verb string
 
 const (
-	intend     verb = "intend"
-	settle     verb = "settle"
-	awaitOwner verb = "await-owner"
-	findOwner  verb = "find-owner"
+	intend      verb = "intend"
+	settle      verb = "settle"
+	awaitOwner  verb = "await-owner"
+	readRecords verb = "read-records"
 )
 
 // A door outlives its agent, so these only ever gain fields.
@@ -45,31 +47,37 @@ type (
 		Verb           verb           `json:"verb"`
 		Domain         libvirt.Marker `json:"domain"`
 		SwitchesImages bool           `json:"switches_images,omitzero"`
+		Keys           []claim.Key    `json:"keys,omitzero"`
 		Limit          time.Duration  `json:"limit"`
 	}
 	response struct {
-		Host    string `json:"host,omitzero"`
-		Failure string `json:"failure,omitzero"`
+		Host    string            `json:"host,omitzero"`
+		Records map[string]Record `json:"records,omitzero"`
+		Failure string            `json:"failure,omitzero"`
 	}
 )
 
 const agentSocket = "agent-sock"
 
 func (d *door) askAgent(q request, limit time.Duration) (host string, err error) {
-	conn, err := net.Dial("unix", d.files.Path(agentSocket))
+	r, err := exchange(d.files, q, limit)
+	return r.Host, err
+}
+
+func exchange(files libvirt.Door, q request, limit time.Duration) (r response, err error) {
+	conn, err := net.Dial("unix", files.Path(agentSocket))
 	if err != nil {
-		return "", errors.New("its agent is not running")
+		return r, errors.New("its agent is not running")
 	}
 	defer conn.Close()
 	q.Limit = limit
-	var r response
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(limit+answerMargin)), json.NewEncoder(conn).Encode(q), json.NewDecoder(conn).Decode(&r)); err != nil {
-		return "", errors.New("its agent does not answer")
+		return r, errors.New("its agent does not answer")
 	}
 	if r.Failure != "" {
-		return "", errors.New(r.Failure)
+		return r, errors.New(r.Failure)
 	}
-	return r.Host, nil
+	return r, nil
 }
 
 // answerDoors listens for questions until ctx ends.
@@ -110,8 +118,8 @@ func answer(ctx context.Context, conn net.Conn, agent Agent) {
 		err = agent.Settle(ctx, q.Domain)
 	case awaitOwner:
 		r.Host, err = agent.AwaitOwner(ctx, q.Domain)
-	case findOwner:
-		r.Host, err = agent.FindOwner(ctx, q.Domain)
+	case readRecords:
+		r.Records, err = agent.ReadRecords(ctx, q.Domain, q.Keys)
 	default:
 		err = fmt.Errorf("its agent does not know the request %q", q.Verb)
 	}

@@ -91,29 +91,6 @@ func domainIn(definition string) virt.Domain {
 	return virt.Domain{Name: named.Name, UUID: virt.UUID(id)}
 }
 
-// argumentsOfRestore returns the path that a call of restores names, and any definition that is to replace the file's.
-func argumentsOfRestore(call *frame) (path, definition string) {
-	const typeString = 7
-	c := call.arguments()
-	if !call.is(restoreWithParameters) {
-		path = string(c.text())
-		if hasDefinition := c.number() != 0; hasDefinition {
-			definition = string(c.text())
-		}
-		return path, definition
-	}
-	for left := c.number(); left > 0 && len(c) > 0; left-- {
-		if name := string(c.text()); c.number() != typeString {
-			c.number() // the only other type that the call takes is an int
-		} else if value := string(c.text()); name == "file" {
-			path = value
-		} else if name == "dxml" {
-			definition = value
-		}
-	}
-	return path, definition
-}
-
 var notHex = regexp.MustCompile(`[^0-9a-fA-F]`)
 
 // asItIs serves for any encoding that extends ASCII, as far as a UUID goes.

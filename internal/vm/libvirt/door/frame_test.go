@@ -46,27 +46,6 @@ func TestEachCallHasItsEffectAndItsDomain(t *testing.T) {
 	}
 }
 
-func TestARestoreNamesItsFileAndAnyOtherDefinition(t *testing.T) {
-	const typeInt, typeString = 1, 7
-	n := func(number uint32) []byte { return appendNumbers(nil, number) }
-	for _, test := range []struct {
-		procedure  uint32
-		body       []byte
-		definition string
-	}{
-		{54, xdrText("/memory"), ""},
-		{233, slices.Concat(xdrText("/memory"), n(0), n(2)), ""},
-		{233, slices.Concat(xdrText("/memory"), n(1), xdrText("<domain/>"), n(2)), "<domain/>"},
-		{restoreWithParameters, slices.Concat(n(3), xdrText("file"), n(typeString), xdrText("/memory"),
-			xdrText("parallel.channels"), n(typeInt), n(4), xdrText("dxml"), n(typeString), xdrText("<domain/>"), n(0)), "<domain/>"},
-	} {
-		call := &frame{header: header{Program: remoteProgram, Procedure: test.procedure, Type: typeCall}, body: test.body}
-		if path, definition := argumentsOfRestore(call); path != "/memory" || definition != test.definition {
-			t.Errorf("the call %d restores %q with %q", test.procedure, path, definition)
-		}
-	}
-}
-
 func FuzzNoMessageCrashesTheDoor(f *testing.F) {
 	for _, h := range []header{{Length: 4}, {Length: 1 << 31}, {Length: 32, Type: typeCallWithFiles}, {Length: 32, Program: remoteProgram, Procedure: 10}} {
 		f.Add(appendNumbers(must.Get(binary.Append(nil, binary.BigEndian, h)), 1<<32-1))
@@ -82,7 +61,6 @@ func FuzzNoMessageCrashesTheDoor(f *testing.F) {
 		if call, err := client.read(); err == nil {
 			subjectsOf(call)
 			tiesDomainToClient(call)
-			argumentsOfRestore(call)
 			if len(call.body)+headerBytes != int(call.Length) {
 				t.Errorf("a message of %d bytes has a body of %d", call.Length, len(call.body))
 			}

@@ -29,14 +29,11 @@ type guardedCall struct {
 // guardFor returns nil for a call that passes at once.
 func (d *door) guardFor(call *frame) guard {
 	g := guardedCall{door: d, call: call, effect: effectOf(call)}
-	switch g.effect {
-	case harmless:
+	if g.effect == starts || call.is(revertToSnapshot) { // which can start a domain too
+		d.noteManner(call)
+	}
+	if g.effect == harmless || g.effect == starts || g.effect == restores {
 		return nil
-	case starts:
-		g.domain = markerOf(subjectsOf(call)[0])
-		return g.start
-	case restores:
-		return g.restore
 	}
 	for _, subject := range subjectsOf(call) {
 		var isAdopted bool
@@ -56,10 +53,6 @@ func (d *door) guardFor(call *frame) guard {
 			return g.destroy
 		}
 		return g.change
-	}
-	if call.is(revertToSnapshot) { // which starts a domain that is shut off
-		g.domain = markerOf(subjectsOf(call)[1])
-		return g.start
 	}
 	return nil
 }

@@ -25,8 +25,8 @@ const (
 	// A change waits intentTimeout for the ledger, which leaves time for an election, and then storageTimeout for shared storage.
 	intentTimeout, storageTimeout = 3 * time.Second, 3 * time.Second
 
-	// A start waits ownerTimeout for a store that is down. That of another host's domain then waits leaveTimeout for the leader.
-	ownerTimeout, leaveTimeout = time.Second, 15 * time.Second
+	// recordsTimeout is how long a start waits for a store that is down.
+	recordsTimeout = time.Second
 
 	// agentRestartTimeout is how long a change that nothing else can record waits for an agent to come back.
 	agentRestartTimeout = 5 * time.Second

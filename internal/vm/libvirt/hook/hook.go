@@ -3,15 +3,18 @@
 // other process of Ferry's is alive.
 //
 // libvirt waits for the hook with the domain locked, so nothing here may call libvirt. The stub,
-// ../hook.sh, passes on only the calls that this package needs, and only for Ferry's own domains.
+// ../hook.sh, passes on only the calls that this package needs.
 package hook
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
 // A Domain is the subject of a call.
@@ -43,17 +46,48 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 	case "start":
 		return d.leaveBridges()
 	case "started":
+		defer files.EndStart(d.UUID)
+		if !d.isAdopted() {
+			return nil
+		}
 		return d.recorder().NoteStart(d.marker())
 	case "stopped":
-		return d.recorder().NoteEnd(d.marker(), string(d.Definition))
+		return d.noteEnd()
+	case "restore":
+		if libvirt.HasSavedMemory(d.Name) { // which a plain start restores
+			return nil
+		}
+		return files.NoteManner(d.UUID, claim.Special)
 	case "migrate": // the guest brings its own images
 		if d.Markers.IsAdmitting(d.UUID) {
 			return nil // its keeper has emptied the record
+		}
+		if err := files.NoteManner(d.UUID, claim.Migrated); err != nil || !d.isAdopted() {
+			return err
 		}
 		_, err := d.recorder().Forget(d.UUID, libvirt.History{Images: d.recorder().History(d.marker()).Images})
 		return err
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)
+}
+
+// files are those that the hook shares with the door and the agent.
+var files = libvirt.DefaultDaemon.Door()
+
+// noteEnd gives the claim up with a guest that libvirt's own migration may have taken to another host.
+func (d Domain) noteEnd() (err error) {
+	if files.EndStart(d.UUID); !d.isAdopted() {
+		return nil
+	}
+	if d.Markers.HoldingOf(d.UUID) != claim.Moving && libvirt.DefaultDaemon.Phase(d.Name) != "" {
+		err = d.Adoptions.NoteMigration(d.UUID)
+	}
+	return errors.Join(err, d.recorder().NoteEnd(d.marker(), string(d.Definition)))
+}
+
+func (d Domain) isAdopted() bool {
+	_, err := os.Stat(d.Adoptions.Path(d.UUID))
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 func (d Domain) marker() libvirt.Marker { return libvirt.Marker{Name: d.Name, UUID: d.UUID} }

@@ -76,3 +76,9 @@ func TestAMarkedDomainStartsOnlyWhileFerryAdmitsIt(t *testing.T) {
 		t.Error("the domain may still start afterwards")
 	}
 }
+
+func TestADomainThatIsNotThisHostsObeysARefusal(t *testing.T) {
+	if _, err := callStub(t, libvirt.MarkersIn(t.TempDir()), "exit 3", "db prepare begin -"); err == nil {
+		t.Error("the domain starts")
+	}
+}

@@ -8,45 +8,67 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
-// This file decides whether libvirt may start a QEMU for one of Ferry's domains.
+// This file lets libvirt start a QEMU only if package claim agrees, and the images are the latest.
+
+// A Refusal keeps even a domain that is not this host's from starting.
+type Refusal struct{ error }
 
 func (d Domain) prepare() error {
-	isArriving := d.Markers.IsAdmitting(d.UUID)
-	if !isArriving {
-		if err := d.checkBoot(); err != nil {
-			return err
+	manner := files.TakeManner(d.UUID)
+	if d.Markers.IsAdmitting(d.UUID) {
+		manner = claim.Admitted
+	}
+	if err := d.newStart(manner).awaitClaims(); err != nil {
+		files.EndStart(d.UUID)
+		return err
+	}
+	if !d.isAdopted() {
+		return nil
+	}
+	if manner != claim.Admitted {
+		if err := d.recorder().CheckStart(d.marker(), string(d.Definition)); err != nil {
+			return fmt.Errorf("%s was not started: %w. %s", d.Name, err, d.recorder().Overrule(d.marker()))
 		}
 	}
 	d.Adoptions.NoteUndefined(d.UUID, false)
 	return d.Adoptions.EndImageLog(d.UUID)
 }
 
-// checkBoot applies the rules for every start but that of a live move's destination.
-func (d Domain) checkBoot() error {
-	if err := d.refuseIfMoving(); err != nil {
-		return err
+// awaitClaims returns once the start may go on, or is refused.
+func (s *start) awaitClaims() error {
+	for began := time.Now(); ; time.Sleep(claimInterval) {
+		subjects := s.subjects()
+		switch verdict, names := claim.Decide(s.manner, subjects); verdict {
+		case claim.Go:
+			return s.checkNoTwinRuns(subjects)
+		case claim.AwaitMove:
+			return s.refuseInMove()
+		case claim.AwaitConfirmation: // only the first refusal after the host's boot waits for the agent
+			if s.Adoptions.HasDeferred() || time.Since(began) > confirmationTimeout {
+				if err := s.refuseUnconfirmed(); err != nil {
+					return err
+				}
+			}
+		case claim.AskLeader:
+			if err := s.askLeader(names); err != nil {
+				return Refusal{err}
+			}
+		}
 	}
-	if err := d.refuseUnlessConfirmed(); err != nil {
-		return err
-	}
-	if err := d.recorder().CheckStart(d.marker(), string(d.Definition)); err != nil {
-		return fmt.Errorf("%s was not started: %w. %s", d.Name, err, d.recorder().Overrule(d.marker()))
-	}
-	return nil
 }
 
-// refuseIfMoving refuses a domain that was in a move when this host last knew of it.
-func (d Domain) refuseIfMoving() error {
+// refuseInMove is for a domain that was in a move when this host last knew of it.
+func (d Domain) refuseInMove() error {
 	path := d.Markers.Path(d.UUID)
-	marker, err := os.Stat(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
 	refusal := fmt.Errorf("%s was moving, and may be running on another host. Ferry's agent ends this refusal once it knows; see `ferry vm list %[1]s`. "+
 		"If you know that it runs nowhere, remove %s", d.Name, path)
-	if isProbe := err == nil && marker.Size() == 0; isProbe && isAlsoTheDaemons() {
+	if marker, err := os.Stat(path); err == nil && marker.Size() == 0 && isAlsoTheDaemons() { // a probe's
+		if os.Getenv("FERRY_HOOK_SEES_ALL") == "" {
+			return fmt.Errorf("%s %w", libvirt.HookIsWhole, refusal)
+		}
 		return fmt.Errorf("%s %w", libvirt.HookIsCurrent, refusal)
 	}
 	return refusal
@@ -58,24 +80,17 @@ func isAlsoTheDaemons() bool {
 	return errDomains == nil && errDaemons == nil && bytes.Equal(domains, daemons)
 }
 
-// refuseUnlessConfirmed refuses an adopted domain that Ferry may have booted elsewhere while this
-// host was away. Only the first refusal after the host's boot waits for the agent.
-func (d Domain) refuseUnlessConfirmed() error {
-	isHeld := func() bool {
-		_, err := os.Stat(d.Adoptions.Path(d.UUID))
-		return !errors.Is(err, os.ErrNotExist) && !d.Adoptions.IsConfirmed(d.UUID)
+// refuseUnconfirmed is for a domain that Ferry may have booted elsewhere while this host was away. It leaves the
+// start to the agent only if it is a plain one, since the agent can make no other. It returns nil if the claim has just been confirmed.
+func (s *start) refuseUnconfirmed() error {
+	next, errNote := "Repeat the command once it has", s.Adoptions.NoteRefusal(s.UUID)
+	if s.manner == claim.Plain {
+		next, errNote = "If it is, Ferry's agent will start it", errors.Join(errNote, s.Adoptions.Defer(s.UUID))
 	}
-	for began := time.Now(); isHeld() && !d.Adoptions.HasDeferred() && time.Since(began) < confirmationTimeout; {
-		time.Sleep(confirmationInterval)
-	}
-	if !isHeld() {
+	if s.Markers.HoldingOf(s.UUID) != claim.Unconfirmed { // the agent may have looked for the note just before it was written
+		s.Adoptions.TakeDeferred(s.UUID)
 		return nil
 	}
-	errDefer := d.Adoptions.Defer(d.UUID)
-	if !isHeld() { // the agent may have looked for the note just before it was written
-		d.Adoptions.TakeDeferred(d.UUID)
-		return nil
-	}
-	return errors.Join(fmt.Errorf("%s may have been booted on another host, and Ferry has yet to confirm that it is still this host's. If it is, Ferry's agent will start it; "+
-		"see `ferry vm list %[1]s`. If you know that it runs nowhere, remove %s", d.Name, d.Adoptions.Path(d.UUID)), errDefer)
+	return errors.Join(fmt.Errorf("%s may have been booted on another host, and Ferry has yet to confirm that it is still this host's. %s; "+
+		"see `ferry vm list %[1]s`. If you know that it runs nowhere, remove %[3]s", s.Name, next, s.Adoptions.Path(s.UUID)), errNote)
 }
