@@ -35,5 +35,5 @@ func (a *api) probeBeneathTCP(ctx context.Context, addrs []netip.Addr) (_ *conne
 	for i := 0; i < len(addrs) && err == nil; i++ {
 		answered[i], err = liveness.ProbeBeneathTCP(ctx, a.addr, addrs[i])
 	}
-	return reply(&agentv1.ProbeResponse{Answered: answered}, err)
+	return reply(&agentv1.ProbeResponse{Answered: answered, BeneathTcp: true}, err)
 }

@@ -72,6 +72,9 @@ func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.I
 }
 
 func (a listAgent) Probe(_ context.Context, req *connect.Request[agentv1.ProbeRequest]) (*connect.Response[agentv1.ProbeResponse], error) {
+	if answer := a.rig.probeAnswer.Load(); answer != nil {
+		return connect.NewResponse((*answer)(req.Msg)), nil
+	}
 	if probe, set := a.rig.onProbe.Load(a.host); set {
 		answers, err := probe.(func() (bool, error))()
 		return connect.NewResponse(&agentv1.ProbeResponse{Answered: slices.Repeat([]bool{answers}, len(req.Msg.Addrs))}), err

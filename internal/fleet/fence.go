@@ -8,7 +8,8 @@ type Fence struct {
 	For  string    `json:"for"` // the drain or the rollout that the host held up
 	At   time.Time `json:"at"`
 
-	// Cut means that the host had power, Off that it has been fenced, and Done that its VMs run elsewhere.
+	// Cut means that the host had power, Off that it has been fenced, and Done that its VMs run elsewhere
+	// or that it has answered since.
 	Cut  bool `json:"cut,omitzero"`
 	Off  bool `json:"off,omitzero"`
 	Done bool `json:"done,omitzero"`

@@ -128,7 +128,7 @@ func (a *agent) Probe(ctx context.Context, req *connect.Request[agentv1.ProbeReq
 	if !w.hasFenceAgent() {
 		return a.UnimplementedAgentServiceHandler.Probe(ctx, req)
 	}
-	response := &agentv1.ProbeResponse{}
+	response := &agentv1.ProbeResponse{BeneathTcp: req.Msg.BeneathTcp}
 	for _, addr := range req.Msg.Addrs {
 		h := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h.Addr.String() == addr })]
 		response.Answered = append(response.Answered, !h.off && h.cutFromHosts == 0 && a.h.cutFromHosts == 0)

@@ -4488,7 +4488,9 @@ type ProbeResponse struct {
 	// One for each address.
 	Answered []bool `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	// How many packets this host passed on meanwhile, for VMs that have left it.
-	Redirected    uint64 `protobuf:"varint,2,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	Redirected uint64 `protobuf:"varint,2,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	// The probe was made as the request's beneath_tcp asks. An agent of 0.3.0 ignores that field.
+	BeneathTcp    bool `protobuf:"varint,3,opt,name=beneath_tcp,json=beneathTcp,proto3" json:"beneath_tcp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4535,6 +4537,13 @@ func (x *ProbeResponse) GetRedirected() uint64 {
 		return x.Redirected
 	}
 	return 0
+}
+
+func (x *ProbeResponse) GetBeneathTcp() bool {
+	if x != nil {
+		return x.BeneathTcp
+	}
+	return false
 }
 
 // The routes have no addr.
@@ -7788,12 +7797,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
 	"\x05tries\x18\x02 \x01(\rR\x05tries\x12\x1f\n" +
 	"\vbeneath_tcp\x18\x03 \x01(\bR\n" +
-	"beneathTcp\"_\n" +
+	"beneathTcp\"\x80\x01\n" +
 	"\rProbeResponse\x12%\n" +
 	"\banswered\x18\x01 \x03(\bB\t\xbaH\x06\x92\x01\x03\x10\x80 R\banswered\x12'\n" +
 	"\n" +
 	"redirected\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\n" +
-	"redirected\"A\n" +
+	"redirected\x12\x1f\n" +
+	"\vbeneath_tcp\x18\x03 \x01(\bR\n" +
+	"beneathTcp\"A\n" +
 	"\x10SequencesRequest\x12-\n" +
 	"\x06routes\x18\x01 \x03(\v2\x15.ferry.agent.v1.RouteR\x06routes\"C\n" +
 	"\x11SequencesResponse\x12.\n" +

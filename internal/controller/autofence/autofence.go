@@ -93,12 +93,9 @@ func (f *Fencer) Run() {
 	f.runs = make(chan struct{}, fencing.RunsAtOnce)
 	for f.isOn() && wait.For(f.Ctx, lookInterval) {
 		due := f.dueHosts()
-		if len(due) == 0 {
-			continue
-		}
-		fences, err := f.Backup.Fences(f.Ctx)
-		if err != nil {
-			continue // the term ends if that lasts
+		fences, err := f.endFencesOfReturnedHosts()
+		if err != nil || len(due) == 0 {
+			continue // the term ends if an error lasts
 		}
 		heldUp := f.heldUp()
 		for _, h := range due {
@@ -115,6 +112,28 @@ func (f *Fencer) Run() {
 			work.Go(func() { f.dealWith(h, order, unfinished) })
 		}
 	}
+}
+
+// endFencesOfReturnedHosts returns the fences, and first marks as done those whose hosts answer again. An
+// unfinished fence needs no order, and so must not last until its host's next silence.
+func (f *Fencer) endFencesOfReturnedHosts() ([]fleet.Fence, error) {
+	hasReturned := func(fence fleet.Fence) bool {
+		h, _ := f.Fleet.Host(fence.Host)
+		return !fence.Done && h.Report.Answered()
+	}
+	fences, err := f.Backup.Fences(f.Ctx)
+	if err != nil || !slices.ContainsFunc(fences, hasReturned) {
+		return fences, err
+	}
+	if err := f.Backup.EditFences(f.Ctx, func(fences []fleet.Fence) ([]fleet.Fence, error) {
+		for i, fence := range fences {
+			fences[i].Done = fence.Done || hasReturned(fence)
+		}
+		return fences, nil
+	}); err != nil {
+		return nil, err
+	}
+	return f.Backup.Fences(f.Ctx)
 }
 
 // dueHosts returns the hosts that have been silent for long enough, and forgets the cases of those that answer.

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"sync"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/autofence/rule"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -18,45 +20,66 @@ func (f *Fencer) examine(name string) rule.Evidence {
 		e.ReachedBy = "the controller"
 		return e
 	}
+	e.RanOnlyOwnGuests, e.CalledSafe = f.Fleet.Vouching.RanOnlyOwnGuests(name), f.isCalledSafe(name)
 	if e.RunningVMs, e.Unseen = f.guestsOf(h); f.OneLink {
 		e.Unseen = ""
 	}
 
-	var companions []string
-	for other := range f.Fleet.AllHosts() {
-		isInMaintenance := other.Cordoned && other.VMs == 0 // and so may be rebooting
+	var companions, thirdParties []string
+	for _, other := range f.Fleet.Hosts("") {
 		switch {
-		case !other.HasAgent() || other.Name == name || other.IsOff():
+		case other.Name == name, other.Down && f.Fleet.Vouching.IsFenced(other.Name):
+		case !other.HasAgent():
+			if other.ThirdParty && other.Down {
+				e.Companions = append(e.Companions, other.Name)
+			} else if other.ThirdParty {
+				thirdParties = append(thirdParties, other.Name)
+			}
 		case other.Report.Answered():
 			e.Answering++
-		case !isInMaintenance:
-			if e.Silent++; !other.Report.Silent() || other.Report.Failing.Sub(h.Report.Failing).Abs() < rule.Together {
-				companions = append(companions, other.Name)
-			}
+		case other.Cordoned && other.VMs == 0 && other.KnownEmpty: // it has no guest to serve, and may be rebooting
+		case !other.Report.Silent() || other.Report.Failing.Sub(h.Report.Failing).Abs() < rule.Together:
+			companions = append(companions, other.Name)
+		case !other.Down && !(other.Cordoned && other.VMs == 0):
+			e.Silent++
 		}
 	}
-	e.Companions = f.withPower(companions)
-	e.Silent -= len(companions) - len(e.Companions)
+	companions = f.withPower(companions)
+	e.Silent += len(companions)
+	e.Companions = slices.Concat(companions, e.Companions, f.cutOff(thirdParties))
 
 	heard := f.Witnesses.Examine(f.Ctx, h)
 	e.ReachedBy, e.OutOfReachFor, e.Neighbour, e.Outsider = heard.ReachedBy, heard.OutOfReachFor, heard.Neighbour, heard.Outsider
 	return e
 }
 
-// guestsOf counts the VMs that a host was running, and names a guest that may be served by other means than the host's address.
+// guestsOf counts the VMs that the ledger has running on a host, and names one that may be served by other means than
+// the host's address. Any domain may, since libvirt can give it an interface or a device at any time.
 func (f *Fencer) guestsOf(h inventory.Host) (running int, unseen string) {
 	for _, vm := range f.Fleet.VMsOn(h.Name) {
-		if !slices.Contains(inventory.Holders(vm), h.Name) || vm.IsShutDown() || vm.Hypervisor == fleet.External {
-			continue
-		}
-		if running++; vm.Domain.Bridged > 0 || len(vm.NICs()) == 0 {
+		if vm.Hypervisor == fleet.External || vm.Hypervisor == fleet.Libvirt || !vm.IsShutDown() && len(vm.NICs()) == 0 {
 			unseen = vm.Name
 		}
-	}
-	if len(h.Report.Unmanaged)+len(h.Report.OtherGuests) > 0 {
-		unseen = "a guest that Ferry does not manage"
+		if slices.Contains(inventory.Holders(vm), h.Name) && !vm.IsShutDown() && vm.Hypervisor != fleet.External {
+			running++
+		}
 	}
 	return running, unseen
+}
+
+func (f *Fencer) isCalledSafe(host string) bool {
+	return slices.ContainsFunc(f.Jobs.Maintenances(), func(m *ferryv1.Maintenance) bool {
+		return m.Held && m.Stage == string(maintenance.Safe) && slices.Contains(m.Hosts, host)
+	})
+}
+
+// cutOff returns the third-party endpoints that the reflectors do not hear.
+func (f *Fencer) cutOff(thirdParties []string) []string {
+	if len(thirdParties) == 0 {
+		return nil
+	}
+	_, lagging := f.Witnesses.Lagging(f.Ctx)
+	return slices.DeleteFunc(thirdParties, func(name string) bool { return !slices.Contains(lagging, name) })
 }
 
 // withPower leaves out the hosts whose status is off.

@@ -17,8 +17,8 @@ type Testimony struct {
 	ReachedBy     string        // a host that its kernel has answered
 	OutOfReachFor time.Duration // by Watch's probes
 
-	// Neighbour means that a host of its rack has missed it, and has reached another rack. Outsider means
-	// that a host of another rack has missed it, and has reached that neighbour.
+	// Neighbour means that a host of its rack has missed it, even beneath TCP, and has reached another rack.
+	// Outsider means that a host of another rack has missed it, and has reached that neighbour.
 	Neighbour, Outsider bool
 }
 
@@ -58,7 +58,7 @@ func (t *Tracker) Examine(ctx context.Context, h inventory.Host) (heard Testimon
 func (t *Tracker) probeBeneathTCP(ctx context.Context, neighbours []inventory.Host, h inventory.Host) (findings []finding) {
 	for _, neighbour := range neighbours {
 		answer, err := t.callProbe(ctx, neighbour.Name, &agentv1.ProbeRequest{Addrs: []string{h.Addr.String()}, BeneathTcp: true})
-		findings = append(findings, finding{prober: neighbour.Name, works: err == nil, reached: map[string]bool{h.Name: err == nil && answer.Answered[0]}})
+		findings = append(findings, finding{prober: neighbour.Name, works: answer.GetBeneathTcp(), reached: map[string]bool{h.Name: err == nil && answer.Answered[0]}})
 	}
 	return findings
 }

@@ -30,6 +30,9 @@ type Evidence struct {
 	RunningVMs int    // by the ledger
 	Unseen     string // a guest that may use a network which no probe covers
 	Down       bool   // an operator has declared it down, and may be at work on it
+	CalledSafe bool   // by a maintenance, so its firmware may be being written
+
+	RanOnlyOwnGuests bool // its last answer showed a running VM, and no guest that Ferry does not manage
 
 	Answering, Silent int      // of the other hosts that should answer
 	Companions        []string // those that fell silent Together with it, and may have power
@@ -45,14 +48,16 @@ func (e Evidence) CheckMayCut(after time.Duration) error {
 	switch {
 	case e.ReachedBy != "":
 		return fmt.Errorf("its kernel answers %s, so its VMs may be serving", e.ReachedBy)
-	case e.Down || e.RunningVMs == 0:
+	case e.Down || e.CalledSafe || e.RunningVMs == 0:
 		return errors.New("it has power, and an operator may be at work on it")
+	case !e.RanOnlyOwnGuests:
+		return errors.New("it has power, and is not known to have been running VMs, and only those that Ferry manages")
 	case e.Unseen != "":
 		return fmt.Errorf("it has power, and %s may be serving through a link that Ferry cannot probe", e.Unseen)
 	case e.Answering <= e.Silent:
 		return fmt.Errorf("it has power, and only %d of %d other hosts answer, so the controller may be the one that is cut off", e.Answering, e.Answering+e.Silent)
 	case !e.Neighbour:
-		return fmt.Errorf("it has power, and no other host of %s could probe for it, so the rack may only be cut off", e.Rack)
+		return fmt.Errorf("it has power, and no other host of %s could probe for it in every way, so the rack may only be cut off", e.Rack)
 	case !e.Outsider:
 		return fmt.Errorf("it has power, and no host outside %s could probe for it", e.Rack)
 	case len(e.Companions) > 0:

@@ -9,7 +9,7 @@ import (
 )
 
 func TestEachDoubtAloneKeepsAHostsPowerOn(t *testing.T) {
-	dead := Evidence{Host: "r0h0", Rack: "r0", RunningVMs: 3, Answering: 5, Silent: 1, OutOfReachFor: time.Minute, Neighbour: true, Outsider: true}
+	dead := Evidence{Host: "r0h0", Rack: "r0", RunningVMs: 3, RanOnlyOwnGuests: true, Answering: 5, Silent: 1, OutOfReachFor: time.Minute, Neighbour: true, Outsider: true}
 	if err := dead.CheckMayCut(time.Minute); err != nil {
 		t.Fatal(err)
 	}
@@ -17,6 +17,8 @@ func TestEachDoubtAloneKeepsAHostsPowerOn(t *testing.T) {
 		"it has only lost its agent":      func(e *Evidence) { e.ReachedBy = "r0h1" },
 		"it is empty, and may be flashed": func(e *Evidence) { e.RunningVMs = 0 },
 		"an operator has declared it":     func(e *Evidence) { e.Down = true },
+		"a maintenance calls it safe":     func(e *Evidence) { e.CalledSafe = true },
+		"its guests are not known":        func(e *Evidence) { e.RanOnlyOwnGuests = false },
 		"a domain has a link of its own":  func(e *Evidence) { e.Unseen = "db" },
 		"the controller sees only half":   func(e *Evidence) { e.Silent = 5 },
 		"its rack is cut off":             func(e *Evidence) { e.Neighbour = false },
