@@ -20,8 +20,8 @@ The existing check, `FindLiveKernel`, fails only if somebody hears the host. Tha
 | is cut off with some others, which its VMs serve | several dead hosts | Another host that has power fell silent within 30 s of it. To a new leader, all silent hosts fell silent together. |
 | is fine, and the controller is cut off | a dead fleet | More than half of the hosts must answer. |
 | has a link that flaps | a dead host, at most instants | Every probe for a minute must have missed it. |
-| is empty, and its firmware is being written | a dead host | The ledger must have a running VM there. |
-| has lost its main link, and has domains on another | a dead host | Ferry cannot probe the operator's own networks, so it switches such a host off only with `--fence-one-link`, the operator's word that there is no other link. |
+| is empty, and its firmware is being written | a dead host | Both the ledger and its last answer must have a running VM there, and no maintenance may call it safe. |
+| has lost its main link, and may have domains or external VMs on another | a dead host | Ferry cannot probe the operator's own networks, so it switches such a host off only with `--fence-one-link`, the operator's word that there is no other link. |
 
 All of these options were only considered.
 
@@ -32,7 +32,10 @@ All of these options were only considered.
 | Count a companion only if it shares a tenant | An island may hold a gateway or a client that the ledger does not show. |
 | Take one outsider's word where a rack has a single host | That host cannot be told from a rack that is cut off. |
 
-What remains: a firewall that drops pings too still passes for death where hosts are routed, and share no subnet. So does one whose unmanaged guests use another link, if no poll of this leader has seen them.
+A later test found five ways in which something unknown or skipped counted as proof: bugs [2170](bugs/bug-2170-a-local-router.md) to [2174](bugs/bug-2174-an-old-agents-probe.md).
+Removing the cut altogether was weighed again then. It was kept because each condition could be given positive proof, at the price that hosts with domains need `--fence-one-link`.
+
+What remains: a firewall that drops pings too still passes for death where hosts are routed, and share no subnet. So does one with an unmanaged guest that has started since its last answer, and uses another link.
 Counting the tunnel packets of each sender in the forwarder would close the first.
 
 ## The number

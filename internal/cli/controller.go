@@ -52,7 +52,7 @@ func controllerCommand() *cobra.Command {
 	fenceOptions := cmd.Flags().String("fence-options", "", "a YAML `file` that tells the fence agent how to reach each host's power switch")
 	fenceAfter := cmd.Flags().Duration("fence-after", autofence.DefaultAfter, "how long a host that holds up a drain or a rollout must be out of reach, before it is fenced and evacuated")
 	fenceAtMost := cmd.Flags().Int("fence-at-most", -1, fmt.Sprintf("how many hosts drains and rollouts may fence; -1 for %d, and a rack's worth more that are off already", autofence.DefaultCuts))
-	// --fence-one-link lets Ferry switch off a hung host whose domains are on the operator's own networks. It is off
+	// --fence-one-link lets Ferry switch off a hung host that has domains or external VMs. It is off
 	// because Ferry cannot probe those, and would end domains that still serve. Turn it on if every host has all its
 	// networks on one link or bond. See journal/unattended-fencing.md.
 	fenceOneLink := cmd.Flags().Bool("fence-one-link", false, "every host's own networks use the link of its address, so a host that nobody reaches serves nobody")

@@ -614,3 +614,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2023: a host with many domains is never checked](bug-2023-a-crowded-host-goes-unchecked.md) | Fixed. |
 | [Bug 2039: a repeated `StopVMs` reboots twice](bug-2039-a-repeated-reboot.md) | Fixed. |
 | [Bug 2043: a cancelled rollout lifts `host down --fenced`](bug-2043-a-rollout-lifts-a-down.md) | Fixed. |
+| [Bug 2170: an unattended fence kills a VM that serves through its host's router](bug-2170-a-local-router.md) | Fixed. |
+| [Bug 2171: an unattended fence misses an interface that was plugged after adoption](bug-2171-a-plugged-interface.md) | Fixed. |
+| [Bug 2172: `host down` of one host makes Ferry switch off another](bug-2172-a-companion-declared-down.md) | Fixed. |
+| [Bug 2173: an unattended fence cuts a drained host, for a VM that had crashed](bug-2173-a-crashed-vm-counts-as-running.md) | Fixed. |
+| [Bug 2174: during an upgrade, an unattended fence switches off a host that answers pings](bug-2174-an-old-agents-probe.md) | Fixed. |
+| [Bug 2176: an unfinished fence acts again on a host that has been repaired](bug-2176-a-fence-outlives-a-repair.md) | Fixed. |
