@@ -16,10 +16,11 @@ func (vouching *Vouching) RanOnlyOwnGuests(name string) bool {
 	return h != nil && h.ownGuestsOnly && (vouching.hasVouched(h) || !vouching.inv.History.history.Forgot)
 }
 
-func showsOnlyOwnGuests(status *agentv1.StatusResponse) bool {
-	runs := func(held *agentv1.Copy) bool { return fleet.Gate(held.Gate) == fleet.Running }
-	return slices.ContainsFunc(status.Copies, runs) && len(status.Unmanaged)+len(status.OtherGuests) == 0
+func (r *Report) runsAny() bool {
+	return slices.ContainsFunc(r.Copies, func(held *agentv1.Copy) bool { return fleet.Gate(held.Gate) == fleet.Running })
 }
+
+func (r *Report) hasOtherGuests() bool { return len(r.Unmanaged)+len(r.OtherGuests) > 0 }
 
 // inheritOwnGuests adopts the previous leader's list, for each host that has not answered this leader.
 func (vouching *Vouching) inheritOwnGuests(vouched Vouched) {

@@ -206,7 +206,7 @@ func (poller *Poller) ask(ctx context.Context, name string, timeout time.Duratio
 		h.report.UnsettledDisks = status.UnsettledDisks
 		h.report.Software = status.Software
 		poller.inv.Vouching.noteIfEmpty(h, status)
-		h.ownGuestsOnly = showsOnlyOwnGuests(status)
+		h.ownGuestsOnly = h.report.runsAny() && !h.report.hasOtherGuests()
 		poller.inv.Views.noteBoots(name, &h.report, ended)
 		delete(poller.inv.Vouching.inherited.OffUnder, name)
 		if poller.inv.Vouching.hasVouched(h) {

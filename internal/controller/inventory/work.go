@@ -97,7 +97,11 @@ func (w *Work) SetBooted(name string, booted bool) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	if vm, known := inv.vms[name]; known {
-		inv.host(vm.Host).tally.Store(nil)
+		h := inv.host(vm.Host)
+		h.tally.Store(nil)
+		if booted && h.report.Answered() && vm.Hypervisor != fleet.External { // its next poll may be a second away
+			h.ownGuestsOnly = !h.report.hasOtherGuests()
+		}
 	}
 	w.unbooted[name] = true
 	if booted {
