@@ -34,12 +34,10 @@ func TestTheKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 		}
 	}
 
-	// A test may also show what happens without one of the promises' premises.
-	_, premises, _ := strings.Cut(readFile(t, repo, "docs/promises.md"), "\n## Premises\n")
 	marked := markedBugs(t, repo)
 	for bug, file := range marked {
-		if isPremise := strings.Contains(premises, fmt.Sprintf("journal/bugs/bug-%02s-", bug)); listed[bug] == isPremise {
-			t.Errorf("%s expects bug %s, which must be either in %s or a premise of docs/promises.md", file, bug, knownIssues)
+		if !listed[bug] {
+			t.Errorf("%s expects bug %s, which %s does not list", file, bug, knownIssues)
 		}
 	}
 	for bug := range listed {

@@ -10,8 +10,7 @@
 //	bug.Errorf("the virtual IP answered %d of 3 pings", answers)
 //
 // The test passes only if the bug shows, for the stated reason. Once the bug is fixed, the test
-// fails until the mark is removed. docs/known-issues.md lists the open bugs, and docs/promises.md
-// the premises whose failure such a test shows.
+// fails until the mark is removed. docs/known-issues.md lists the open bugs.
 package knownbug
 
 import (
