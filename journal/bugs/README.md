@@ -453,7 +453,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 961: a stopped transient domain's disks count as nobody's](bug-961-a-stopped-transient-domains-disks.md) | Fixed. |
 | [Bug 962: a stop just after a snapshot loses a transient domain's definition](bug-962-a-stop-just-after-a-snapshot.md) | Fixed. |
 | [Bug 963: an evacuation drops a transient domain's edits](bug-963-an-edit-of-a-transient-domain.md) | Fixed. |
-| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed in part. |
+| [Bug 964: a base image that an aborted move has left bars its VM](bug-964-a-leftover-base.md) | Fixed. |
 | [Bug 965: `chown -R` keeps a stopped transient domain from starting](bug-965-a-chown-of-a-stopped-domains-log.md) | Fixed. |
 | [Bug 966: a replaced router is unreachable until guests' ARP entries expire](bug-966-a-dropped-announcement.md) | Fixed. |
 | [Bug 967: a deleted external VM keeps its port](bug-967-a-renamed-interface.md) | Fixed. |
@@ -504,10 +504,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 1062: a controller that is rebuilt from a copy admits revoked operators](bug-1062-a-copied-controller.md) | Fixed. |
 | [Bug 1063: a viewer reads a rollout's command at the store](bug-1063-a-command-in-the-store.md) | Fixed. |
 | [Bug 1080: a cordoned rack takes VMs once a host joins it](bug-1080-a-host-joins-a-cordoned-rack.md) | Fixed. |
-| [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed in part. |
-| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Fixed. |
 | [Bug 1081: a move says `aborted` for a dead VM](bug-1081-aborted-for-a-dead-vm.md) | Fixed. |
-| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Open. |
+| [Bug 1082: a host joins a cordoned rack while no controller runs](bug-1082-a-join-that-no-controller-sees.md) | Fixed. |
 | [Bug 1090: a host is called safe during a rollout, although its return is ordered](bug-1090-safe-despite-a-return.md) | Fixed. |
 | [Bug 1091: a rollout sets no cordon on a host whose rack has one](bug-1091-a-left-out-host-without-a-cordon.md) | Fixed. |
 | [Bug 1210: a drain shuts VMs down, and only then queues for their disks](bug-1210-off-while-it-queues.md) | Fixed. |

@@ -8,4 +8,4 @@ Fixed. The fix of [bug 800](bug-800-a-restart-boots-a-replaced-image.md) caused 
 
 **Fix.** The check passes over a file that is missing, or that the next boot does not name.
 
-**Test.** `TestARebootKeepsTheWritesOfABackupsOverlay`.
+**Test.** `TestARebootKeepsTheWritesOfABackupsOverlay`. The row "storage that a hook has to mount" of `TestABootHasTheImagesThatQEMUWroteLast` fails if a missing file is refused.
