@@ -28,9 +28,13 @@ func TestNoPageChangesUnseenOnTheDestination(t *testing.T) {
 
 // The keeper is frozen, so that QEMU's pause comes before its abort.
 func TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep(t *testing.T) {
-	bug := knownbug.Expect(t, 128, "has woken|calls the sleeping guest")
-	defer bug.End()
 	l, here, there := newLibvirtLab(t)
+	symptom := "^the move has woken the guest"
+	if strings.Contains(here.sh("virsh version"), "QEMU 10.") {
+		symptom = "^libvirt calls the sleeping guest running"
+	}
+	bug := knownbug.Expect(t, 128, symptom)
+	defer bug.End()
 	image := l.sleepyImage("db.raw")
 	here.start("db", strings.Replace(domainXML("db", diskXML(image, "raw", "vda", "")), "<devices>", "<pm><suspend-to-mem enabled='yes'/></pm><devices>", 1))
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
