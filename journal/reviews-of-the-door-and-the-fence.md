@@ -35,3 +35,5 @@ All of this was before the last fixes.
 - `TestADiskOfTheNextBootStaysWithAnybodyElseWhoUsesIt` accepts any failed drain.
 - The histories' dice depend on outcomes, so a seed does not fix a history.
 - `buf.yaml` lets any call or message of `agent.proto` be deleted, where only three calls and two messages were meant.
+
+All but the dice have since been mended.

@@ -590,6 +590,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2041: Ctrl-C cancels an evacuation that should go on](bug-2041-an-interrupted-evacuation.md) | Fixed. |
 | [Bug 2042: an evacuation boots a VM that was already lost](bug-2042-an-evacuation-boots-a-lost-vm.md) | Fixed. |
 | [Bug 2045: a fence agent's failure hides its cause](bug-2045-a-fence-agents-cause.md) | Fixed. |
+| [Bug 2046: a power cut takes the TPM of a domain whose local disk has just arrived](bug-2046-the-flush-of-an-arriving-tpm.md) | Fixed. |
 | [Bug 2130: `--fenced` covers a host that nobody has probed](bug-2130-a-host-that-nobody-probed.md) | Fixed. |
 | [Bug 2131: an evacuation that was cut short boots a guest that has shut itself down](bug-2131-an-evacuation-stays-under-way.md) | Fixed, but for a guest that does so before any leader sees its boot. |
 | [Bug 2132: a new leader forgets a host's clone, and other calls reach it](bug-2132-a-forgotten-clone.md) | Fixed, once the clone is known. |

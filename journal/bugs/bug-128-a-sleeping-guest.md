@@ -17,7 +17,7 @@ Stopping the guest before the leave would close the gap, but [QEMU 7.2 would the
 QEMU 10 does not wake the guest. But libvirt sees it paused and resumed, and calls it `running`. The dry run then passed, and each attempt failed after 20 s, so both now ask QEMU about a domain that libvirt has resumed.
 Refusing every domain that enables suspend to memory on an older QEMU was considered. It would block drains to spare a guest a wake-up, and QEMU enables that sleep by default.
 
-**Tests.** `TestAGuestThatIsAsleepIsLeftAsleep`. `TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep` is marked.
+**Tests.** `TestAGuestThatIsAsleepIsLeftAsleep`. `TestAGuestThatFallsAsleepJustBeforeItsPauseIsLeftAsleep` is marked. It expects a woken guest on QEMU 7.2 and libvirt's wrong state on QEMU 10, and fails if either shows the other's symptom.
 
 **Review.** An independent review repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.
 None fell asleep just at the pause. The test fails without the check for a sleeping guest, and passed 20 times under load.

@@ -44,4 +44,4 @@ The test's power cut usually came a few milliseconds too late. With the new QEMU
 
 **Fix.** A destination to which disks have been copied flushes the TPM's state before it says that the guest is loaded.
 
-**Cost.** One more flush in the pause of a domain that has both a TPM and local disks.
+**Cost.** One more flush in the pause of a domain that has both a TPM and local disks: [about 4 ms](bug-2046-the-flush-of-an-arriving-tpm.md).
