@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/fencing"
 	"github.com/tallowmere/ferry/internal/controller/leader"
@@ -238,4 +240,33 @@ func TestAViewerReadsNothingThatAFenceAgentHasSaid(t *testing.T) {
 	if strings.Contains(shown, "hunter2") {
 		t.Error(shown)
 	}
+}
+
+// Bug 2193.
+func TestAHostThatCannotProbeBlocksNoFenceThatHasOtherProof(t *testing.T) {
+	t.Parallel()
+	cannotProbe := func() (bool, error) {
+		return false, connect.NewWireError(connect.CodeUnknown, errors.New("permission denied"))
+	}
+	t.Run("another rack has probed", func(t *testing.T) {
+		t.Parallel()
+		r := newRig(t)
+		r.register(rigHost("r2h0", 5))
+		r.expect(0, "vm create db --at r2h0")
+		r.setDead("r0h0", true)
+		r.onProbe.Store("r0h1", cannotProbe)
+		r.onProbe.Store("r2h0", cannotProbe)
+		r.expect(exitRefused, "host down r0h0 --fenced", "cannot tell")
+		r.onProbe.Delete("r0h1")
+		r.expect(0, "host down r0h0 --fenced")
+	})
+	t.Run("the status is off", func(t *testing.T) {
+		t.Parallel()
+		r, _ := newRigWithSwitches(t)
+		r.setDead("r0h0", true)
+		r.onProbe.Store("r0h1", cannotProbe)
+		r.expect(exitRefused, "host fence r0h0", "cannot tell", "--force")
+		r.expect(0, "host fence r0h0 --force")
+		r.expect(0, "host evacuate r0h0 --fenced")
+	})
 }

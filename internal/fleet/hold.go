@@ -42,6 +42,12 @@ func (m RolloutMarks) With(other RolloutMarks) RolloutMarks {
 // IsCordon reports whether the hold is `ferry cordon`'s, and no maintenance's.
 func (h Hold) IsCordon() bool { return h.Maintenance == "" }
 
+// ClosureOwner owns the cordon under which a host's power is cut. No certificate can have that name.
+const ClosureOwner = "the fence agent"
+
+// IsClosure reports whether the hold is a fence's cordon. Unlike any other cordon, that ends by itself.
+func (h Hold) IsClosure() bool { return h.IsCordon() && h.Owner == ClosureOwner }
+
 // Same reports whether two values are versions of one hold.
 func (h Hold) Same(other Hold) bool {
 	return h.Maintenance == other.Maintenance && h.Place == other.Place && h.Owner == other.Owner

@@ -619,3 +619,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2173: an unattended fence cuts a drained host, for a VM that had crashed](bug-2173-a-crashed-vm-counts-as-running.md) | Fixed. |
 | [Bug 2174: during an upgrade, an unattended fence switches off a host that answers pings](bug-2174-an-old-agents-probe.md) | Fixed. |
 | [Bug 2176: an unfinished fence acts again on a host that has been repaired](bug-2176-a-fence-outlives-a-repair.md) | Fixed. |
+| [Bug 2191: a rollout takes a fence's cordon for an operator's](bug-2191-a-closure-passes-for-a-cordon.md) | Fixed. |
+| [Bug 2193: one bystander that cannot probe blocks every fence](bug-2193-a-bystander-blocks-every-fence.md) | Fixed. |

@@ -17,6 +17,6 @@
 
 Counting the window in short sleeps would also outlast a freeze. It was dropped because on a busy machine the sleeps add up to more than the caller's timeout.
 
-**Cost.** A fence waits up to 10 s longer if a prober has just died too. An answering host whose probes always fail, alone in its rack, blocks fences until it is repaired or stopped. Agents of 0.3.0 can still miss an answer if they themselves are frozen.
+**Cost.** A fence waits up to 10 s longer if a prober has just died too. If the only other host of the rack answers and cannot probe, a fence needs the status `off`, or that host's repair. See [bug 2193](bug-2193-a-bystander-blocks-every-fence.md). Agents of 0.3.0 can still miss an answer if they themselves are frozen.
 
 **Test.** `TestAProbeThatDoesNotFinishProvesNothing`, and `TestAProberThatStandsStillMissesNoKernel`, which failed in two runs of three without the fix.

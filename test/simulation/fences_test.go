@@ -112,7 +112,7 @@ func (s switches) PowerOff(ctx context.Context, host string) error {
 
 // fenceMayLift reports whether the hold is a fence's own cordon, and its fence agent has ended.
 func (w *world) fenceMayLift(host string, hold fleet.Hold) bool {
-	return hold.Owner == "the fence agent" && w.cutting[host] == 0
+	return hold.IsClosure() && w.cutting[host] == 0
 }
 
 func (w *world) noteFence(host, what string) {

@@ -17,10 +17,6 @@ import (
 // the store itself refuses any new VM or move there, and it outlasts a leader whose fence agent runs on.
 // It ends when the host is fenced, or when the cut can no longer come.
 
-const closureOwner = "the fence agent" // which no certificate can name
-
-func isClosure(hold fleet.Hold) bool { return hold.IsCordon() && hold.Owner == closureOwner }
-
 // ReopensByItself reports whether a closure is all that keeps VMs off the host.
 func ReopensByItself(h fleet.Host) bool {
 	_, isSealed := h.Seal()
@@ -29,7 +25,7 @@ func ReopensByItself(h fleet.Host) bool {
 	return isSealed && !staysSealed
 }
 
-func liftClosure(h *fleet.Host) { h.SetHolds(slices.DeleteFunc(h.AllHolds(), isClosure)) }
+func liftClosure(h *fleet.Host) { h.SetHolds(slices.DeleteFunc(h.AllHolds(), fleet.Hold.IsClosure)) }
 
 // cuts has, by host, what keeps its closure in place.
 type cuts struct {
@@ -76,7 +72,7 @@ func (r *Registry) writeClosures(ctx context.Context, hosts []inventory.Host) er
 	}
 	now := time.Now().UTC()
 	if err := r.Ledger.UpdateHosts(ctx, inventory.Names(hosts), func(h *fleet.Host) {
-		h.Cordon(fleet.Hold{Place: h.Name, Owner: closureOwner, Reason: "the power may go at any moment", Since: now})
+		h.Cordon(fleet.Hold{Place: h.Name, Owner: fleet.ClosureOwner, Reason: "the power may go at any moment", Since: now})
 	}); err != nil {
 		return err
 	}
@@ -86,7 +82,7 @@ func (r *Registry) writeClosures(ctx context.Context, hosts []inventory.Host) er
 // findClosures names the closures that no command is using, and gives a time to those that this leader knows nothing of.
 func (r *Registry) findClosures() (idle []string) {
 	deadlines := map[string]time.Time{}
-	for _, h := range r.Fleet.HostsWhere(func(h *inventory.Host) bool { return slices.ContainsFunc(h.Holds, isClosure) }) {
+	for _, h := range r.Fleet.HostsWhere(func(h *inventory.Host) bool { return slices.ContainsFunc(h.Holds, fleet.Hold.IsClosure) }) {
 		deadline, known := r.cuts.mayLandUntil[h.Name]
 		if r.cuts.running[h.Name] == 0 {
 			if idle = append(idle, h.Name); !known {

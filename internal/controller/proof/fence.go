@@ -140,7 +140,7 @@ func (p *Prover) checkSilences(ctx context.Context, scope fenceScope, proven *si
 	}
 }
 
-// CheckNoKernelAnswers fails if a machine answers at the address of any of these hosts.
+// CheckNoKernelAnswers fails if a machine answers at the address of any of these hosts, or if nothing shows that none would.
 func (p *Prover) CheckNoKernelAnswers(ctx context.Context, hosts ...inventory.Host) error {
 	switch alive, witness, err := p.FindLiveKernel(ctx, hosts); {
 	case witness != "":
@@ -148,6 +148,9 @@ func (p *Prover) CheckNoKernelAnswers(ctx context.Context, hosts ...inventory.Ho
   try: start the agent of %[1]s, which takes its VMs over; or power %[1]s off, and repeat this command
   If another machine has taken that address, disconnect that machine first.`, alive.Name, witness, alive.Addr)
 	case err != nil && ctx.Err() == nil:
+		if p.FenceAgent != nil && p.CheckPowerSwitches(ctx, hosts, func(string) bool { return false }) == nil {
+			return nil // the status off is proof by itself
+		}
 		return outcome.Refusef("Ferry cannot tell whether %s is powered off: %v\n  try: repeat this command; if one host's probes keep failing, run ferry doctor there", hosts[0].Name, err)
 	}
 	return ctx.Err()

@@ -131,7 +131,7 @@ func StaysClosedAfter(rack string, holds []fleet.Hold, maintenances []*ferryv1.M
 		lasts := func(m *ferryv1.Maintenance) bool {
 			return m.Name == hold.Maintenance && m.Held && m.Stage != string(maintenance.Returning)
 		}
-		return hold.IsCordon() || hold.Place != rack && slices.ContainsFunc(maintenances, lasts)
+		return hold.IsCordon() && !hold.IsClosure() || hold.Place != rack && slices.ContainsFunc(maintenances, lasts)
 	})
 }
 

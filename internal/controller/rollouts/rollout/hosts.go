@@ -209,7 +209,7 @@ func (s *State) finish(rack *ferryv1.RolloutRack) {
 // isCordonedByName reports whether a host has the rollout's cordon, or another that `ferry uncordon RACK` leaves.
 func (s *State) isCordonedByName(h *Host) bool {
 	return slices.ContainsFunc(h.Holds, func(hold fleet.Hold) bool {
-		return hold.IsCordon() && hold.Place == h.Name && (hold.Owner == s.User || hold.Owner != "")
+		return hold.IsCordon() && !hold.IsClosure() && hold.Place == h.Name && (hold.Owner == s.User || hold.Owner != "")
 	})
 }
 
