@@ -18,6 +18,9 @@ import (
 // ErrRolloutLost means that the store has forgotten a rollout, and that it could not be put back.
 var ErrRolloutLost = errors.New("the store was restored, and has lost this rollout\n  try: see `ferry status` for the racks that are closed, and order a rollout of those that are not done")
 
+// ErrCutShort is for a command to wrap if it has not ended by itself, so that parts of it may still run.
+var ErrCutShort = errors.New("it was cut short, and parts of it may still run")
+
 // An Attendant follows a rollout, and runs its command for each rack that it is granted. Any number
 // may attend one rollout: each rack is granted to one of them.
 type Attendant struct {
@@ -77,7 +80,10 @@ func (a Attendant) Attend(ctx context.Context, rollout *ferryv1.Rollout) (*ferry
 			c := claim{&ferryv1.ReleaseRackRequest{Id: rollout.Order.Id, Rack: rack.Name, Claim: rand.Text()}, make(chan struct{})}
 			claims[rack.Name] = c
 			go func() {
-				c.Result, c.Reason = a.runIfGranted(ctx, &ferryv1.ClaimRackRequest{Id: c.Id, Rack: c.Rack, Claim: c.Claim})
+				var failure error
+				if c.Result, failure = a.runIfGranted(ctx, &ferryv1.ClaimRackRequest{Id: c.Id, Rack: c.Rack, Claim: c.Claim}); failure != nil {
+					c.Reason, c.CutShort = failure.Error(), errors.Is(failure, ErrCutShort)
+				}
 				close(c.ended)
 				if c.Result != ferryv1.CommandSkipped {
 					wait.Wake(changed)
@@ -164,18 +170,18 @@ func (a Attendant) releaseEnded(ctx context.Context, claims map[string]claim, re
 
 // runIfGranted claims a rack, and runs its command if the claim is granted and still holds. Everybody
 // sees the command as running from the grant on, so a claim that is under way briefly outlives ctx.
-func (a Attendant) runIfGranted(ctx context.Context, request *ferryv1.ClaimRackRequest) (result, reason string) {
+func (a Attendant) runIfGranted(ctx context.Context, request *ferryv1.ClaimRackRequest) (result string, failure error) {
 	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(claimGrace, cancel) })()
 	granted, err := a.API.ClaimRack(asking, request)
 	if err != nil || !a.stillHolds(asking, request) {
-		return ferryv1.CommandSkipped, ""
+		return ferryv1.CommandSkipped, nil
 	}
 	if err := a.Run(request.Rack, request.Claim, granted.Hosts); err != nil {
-		return ferryv1.CommandFailed, err.Error()
+		return ferryv1.CommandFailed, err
 	}
-	return ferryv1.CommandSucceeded, ""
+	return ferryv1.CommandSucceeded, nil
 }
 
 // stillHolds takes only a quick answer. This process may have been frozen, or its machine asleep, for

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
@@ -67,10 +68,15 @@ func (s *rackShell) run(rack, claim string, hosts []string) error {
 	shell.Stdout, shell.Stderr, shell.WaitDelay = s.out, s.errOut, backgroundProcessWait
 	shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGTERM) }
-	if err := shell.Run(); !errors.Is(err, exec.ErrWaitDelay) {
-		return err
+	err := shell.Run()
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
+		return nil
 	}
-	return nil
+	// A shell reports a signal that ended its last command as 128 and more, and ssh a lost connection as 255.
+	if state := shell.ProcessState; state != nil && (s.tolerated.Err() != nil || !state.Exited() || state.ExitCode() > 128) {
+		return fmt.Errorf("%w; %w", err, client.ErrCutShort)
+	}
+	return err
 }
 
 // share returns a writer that the commands and the progress can all use. It never fails, since the terminal may be gone.

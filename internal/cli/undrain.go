@@ -88,7 +88,7 @@ func (c *console) undrain(ctx context.Context, place string, commandEnded bool) 
 		show.StillToCome(w, place, list.GetMaintenances())
 	})
 	// If the call was repeated, its first try has lifted the maintenance.
-	if err == nil && len(done.Lifted) == 0 && allClosed(done.Hosts) && !c.hasEnded(ctx, before.Maintenances, place) {
+	if err == nil && !commandEnded && len(done.Lifted) == 0 && allClosed(done.Hosts) && !c.hasEnded(ctx, before.Maintenances, place) {
 		return exitError{code: exitRefused}
 	}
 	return err

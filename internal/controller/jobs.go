@@ -66,6 +66,16 @@ func (t *term) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*ferry
 	return answer, err
 }
 
+// MarkHosts cordons hosts or declares them down, or takes either back, unless a rollout's command may yet reboot them.
+func (t *term) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest) (*ferryv1.MarkHostsResponse, error) {
+	if req.Cordoned != nil && !*req.Cordoned {
+		if err := t.CheckMayUncordon(ctx, req.Targets); err != nil {
+			return nil, err
+		}
+	}
+	return t.Registry.MarkHosts(ctx, req)
+}
+
 // coverSchedules takes a checkpoint after a command that may have stopped a schedule, or put it off. A store
 // that forgets the command is then known to have forgotten something, and its schedules stay paused.
 func (t *term) coverSchedules(ctx context.Context) error {

@@ -621,3 +621,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2176: an unfinished fence acts again on a host that has been repaired](bug-2176-a-fence-outlives-a-repair.md) | Fixed. |
 | [Bug 2191: a rollout takes a fence's cordon for an operator's](bug-2191-a-closure-passes-for-a-cordon.md) | Fixed. |
 | [Bug 2193: one bystander that cannot probe blocks every fence](bug-2193-a-bystander-blocks-every-fence.md) | Fixed. |
+| [Bug 2175: after a restore, a host of a split part gets its command again](bug-2175-a-split-part-after-a-restore.md) | Fixed. |
+| [Bug 2177: `drain --now` tells tenants that their VMs will not move](bug-2177-now-calls-a-move-off.md) | Open. |
+| [Bug 2190: after a second Ctrl-C, a rack reopens while its command still runs](bug-2190-an-interrupted-command.md) | Fixed. |
+| [Bug 2192: after `--return-within`, a host opens although its reboot is still to come](bug-2192-a-reboot-after-return-within.md) | Fixed. |
+| [Bug 2195: a repeat that sets a flag to zero is taken for one that leaves it out](bug-2195-a-flag-set-to-zero.md) | Open. |

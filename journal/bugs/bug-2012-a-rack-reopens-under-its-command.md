@@ -22,7 +22,7 @@ If the store has lost the record, the mark on the hosts' holds keeps the rack cl
 **Cost.** After a lost terminal, a rack with a dead host, or under `--no-reboot`, needs the flag. For 30 s after a change of leader it needs the flag even if it has rebooted.
 An undrain of such a rack waits up to 5 s for silent hosts.
 
-**What is left.** A command that exits with an error is believed to have ended, although `ssh HOST reboot` may fail after it has ordered the reboot.
-A host that is left out because it did not reboot is cordoned, and a plain `ferry uncordon` opens it.
+**What is left.** A command that exits with an ordinary error is believed to have ended, although it may have ordered a reboot first.
+Bugs [2190](bug-2190-an-interrupted-command.md) and [2192](bug-2192-a-reboot-after-return-within.md) were two more gaps.
 
 **Tests.** `TestARackStaysClosedUnderACommandThatItsRolloutHasGivenUp` in the simulation, which failed without the fix, `TestOnlyProofReopensARackThatHasHadItsCommand` and `TestNothingReopensARackWhileATerminalRunsItsCommand`.

@@ -969,8 +969,10 @@ type RolloutHost struct {
 	// Why it is left out. Empty: it is not.
 	LeftOut string `protobuf:"bytes,2,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Hashes of its boot's id, and of its kernel's and QEMU's versions, from before its maintenance. Zero: not known.
-	Boot          uint32 `protobuf:"fixed32,3,opt,name=boot,proto3" json:"boot,omitempty"`
-	Software      uint32 `protobuf:"fixed32,4,opt,name=software,proto3" json:"software,omitempty"`
+	Boot     uint32 `protobuf:"fixed32,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	Software uint32 `protobuf:"fixed32,4,opt,name=software,proto3" json:"software,omitempty"`
+	// It was left out while it was still up, so the reboot that its command has asked for may be yet to come.
+	MayReboot     bool `protobuf:"varint,5,opt,name=may_reboot,json=mayReboot,proto3" json:"may_reboot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1033,13 @@ func (x *RolloutHost) GetSoftware() uint32 {
 		return x.Software
 	}
 	return 0
+}
+
+func (x *RolloutHost) GetMayReboot() bool {
+	if x != nil {
+		return x.MayReboot
+	}
+	return false
 }
 
 // A Leftover is something old that a rollout has left.
@@ -1679,7 +1688,9 @@ type ReleaseRackRequest struct {
 	// `succeeded`, `failed`, or `skipped` if the command was never started.
 	Result string `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	// How it failed.
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With `failed`: a signal or a lost connection has ended the command, so parts of it may still run.
+	CutShort      bool `protobuf:"varint,6,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1758,13 @@ func (x *ReleaseRackRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ReleaseRackRequest) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
+	}
+	return false
 }
 
 type ReleaseRackResponse struct {
@@ -1904,12 +1922,14 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"openClaims\x12\x1d\n" +
 	"\n" +
 	"may_reboot\x18\x1c \x01(\bR\tmayReboot\x12\x17\n" +
-	"\apart_of\x18( \x01(\tR\x06partOf\"l\n" +
+	"\apart_of\x18( \x01(\tR\x06partOf\"\x8b\x01\n" +
 	"\vRolloutHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bleft_out\x18\x02 \x01(\tR\aleftOut\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\aR\x04boot\x12\x1a\n" +
-	"\bsoftware\x18\x04 \x01(\aR\bsoftware\"J\n" +
+	"\bsoftware\x18\x04 \x01(\aR\bsoftware\x12\x1d\n" +
+	"\n" +
+	"may_reboot\x18\x05 \x01(\bR\tmayReboot\"J\n" +
 	"\bLeftover\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1942,13 +1962,14 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\tR\x05claim\")\n" +
 	"\x11ClaimRackResponse\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"~\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"\x9b\x01\n" +
 	"\x12ReleaseRackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\tR\x05claim\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\tR\x06result\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x15\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1b\n" +
+	"\tcut_short\x18\x06 \x01(\bR\bcutShort\"\x15\n" +
 	"\x13ReleaseRackResponseB2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (

@@ -55,7 +55,7 @@ func (r *Roller) CheckMayReopen(ctx context.Context, place string, commandEnded 
 		view, now := r.viewOf(place), r.now()
 		var concerned []*rollout.State
 		for _, record := range r.all() {
-			if record.Rack(place) != nil {
+			if commandEnded || record.Rack(place) != nil {
 				concerned = append(concerned, r.stateOf(record))
 			}
 		}
@@ -75,6 +75,31 @@ func (r *Roller) CheckMayReopen(ctx context.Context, place string, commandEnded 
 		}
 		return nil
 	})
+}
+
+// CheckMayUncordon refuses to let an operator open a host that a rollout has left out before its reboot.
+func (r *Roller) CheckMayUncordon(ctx context.Context, places []string) error {
+	hasLateHost := func(rack *ferryv1.RolloutRack) bool {
+		return slices.ContainsFunc(rack.Hosts, (*ferryv1.RolloutHost).GetMayReboot)
+	}
+	for _, record := range r.all() {
+		if !slices.ContainsFunc(record.Racks, hasLateHost) {
+			continue
+		}
+		for _, place := range places {
+			r.Fleet.Poller.Ask(ctx, inventory.Names(r.Fleet.Hosts(place))...) // which may have just rebooted
+			err := r.read(ctx, func() error {
+				if err := r.stateOf(record).CheckMayUncordon(place, r.viewOf(place)); err != nil {
+					return outcome.Refusef("%v", err)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // hearFromHosts gives the hosts of a rack that a rollout has given up a moment to show that they have just rebooted.

@@ -52,6 +52,29 @@ func (s *State) CheckMayReopen(place string, commandEnded bool, v *View, now tim
 	return nil
 }
 
+// CheckMayUncordon says why a place must stay cordoned, if the rollout has left out a host there whose reboot may be yet to come.
+func (s *State) CheckMayUncordon(place string, v *View) error {
+	s.view = v
+	if hosts := s.hostsYetToReboot(place); len(hosts) > 0 {
+		return StaysClosed(hosts[0].Name, "has had the command of rollout "+s.Order.Id+", and stays closed until it has rebooted")
+	}
+	return nil
+}
+
+func (s *State) hostsYetToReboot(place string) (hosts []*ferryv1.RolloutHost) {
+	for _, rack := range s.Racks {
+		for _, noted := range rack.Hosts {
+			if !noted.MayReboot {
+				continue
+			}
+			if h := s.view.host(noted.Name); h != nil && h.Named(place) && h.Cordoned && !s.hasRebooted(rack, noted) {
+				hosts = append(hosts, noted)
+			}
+		}
+	}
+	return hosts
+}
+
 // StaysClosed is the refusal that an operator's word can overrule. The reason follows the place's name.
 func StaysClosed(place, reason string) error {
 	return fmt.Errorf("%s %s\n  try: make sure that the command has ended and that no reboot is to come, and then run ferry undrain %[1]s --command-ended", place, reason)
@@ -83,6 +106,9 @@ func (s *State) HasRebooted(name string, v *View) bool {
 // NoteCommandEnded takes an operator's word that CheckMayReopen has accepted. The rollout then leaves the rack to that operator.
 func (s *State) NoteCommandEnded(place, user string, v *View, now time.Time) {
 	s.look(v, now)
+	for _, h := range s.hostsYetToReboot(place) {
+		h.MayReboot = false
+	}
 	rack := s.Rack(place)
 	if rack == nil || !s.awaitsReboot(rack) && !(s.holds(rack) && s.commandMayAct(rack)) {
 		return
@@ -104,7 +130,7 @@ func (s *State) CloseClaim(req *ferryv1.ReleaseRackRequest) {
 	if i < 0 {
 		return
 	}
-	rack.OpenClaims = slices.Delete(rack.OpenClaims, i, i+1)
+	rack.OpenClaims, rack.MayReboot = slices.Delete(rack.OpenClaims, i, i+1), rack.MayReboot || req.CutShort
 	if !s.followsClaim(rack, req.Claim) {
 		rack.MayReboot = rack.MayReboot || req.Result == ferryv1.CommandSucceeded && s.Reboots
 		if rack.Claim == req.Claim {

@@ -144,3 +144,46 @@ func TestARackThatIsGivenBackOpensNoHostThatIsDeclaredDown(t *testing.T) {
 	w.until("r0 is reopened", func() bool { return len(w.closed()) == 0 })
 	w.expect("which hosts stay closed", []bool{w.v.Hosts[0].Cordoned, w.v.Hosts[1].Cordoned}, "[false true]")
 }
+
+// Bug 2190.
+func TestACommandThatIsCutShortProvesNothing(t *testing.T) {
+	w, place := startCommand(t, &order{})
+	w.Release(&ferryv1.ReleaseRackRequest{Rack: place, Claim: "mine", Result: ferryv1.CommandFailed, CutShort: true}, w.view(), w.now)
+	w.pass(time.Hour)
+	w.expect("whether it may be reopened", []bool{w.mayReopen(place, false), w.mayReopen(place, true)}, "[false true]")
+}
+
+// Bug 2192.
+func TestAHostThatIsLeftOutBeforeItsRebootStaysCordoned(t *testing.T) {
+	for _, byWord := range []bool{false, true} {
+		w, place := startCommand(t, &order{})
+		w.release(place, "mine", w.reboot("r0h1"))
+		w.pass(time.Hour)
+		mayUncordon := func(place string) bool { return w.CheckMayUncordon(place, w.view()) == nil }
+		w.expect("which places may be uncordoned", []bool{mayUncordon("r0"), mayUncordon("r0h0"), mayUncordon("r0h1")}, "[false false true]")
+		if byWord {
+			w.NoteCommandEnded("r0h0", "bob", w.view(), w.now)
+		} else {
+			w.reboot("r0h0")
+		}
+		w.pass(time.Minute)
+		w.expect("after a word or a reboot", mayUncordon("r0"), "true")
+	}
+}
+
+// Bug 2175.
+func TestARestoreRepeatsNoCommandOfAPartThatWasSplit(t *testing.T) {
+	for _, noReboot := range []bool{false, true} {
+		w := newWorld(t, 3, 2).start(&order{Stripe: 2, NoReboot: noReboot})
+		if noReboot { // as the command of r1h0 alone, which the record has lost
+			w.v.Commands.Note(w.Started.AsTime().UnixMicro(), "r1h0")
+		} else {
+			w.each("r1h0", func(h *Host) { h.Boot++ })
+		}
+		w.v.Incarnation = "second"
+		w.reach(ferryv1.RolloutPaused)
+		w.steer(ferryv1.SteerResume)
+		w.until("the end", w.Over)
+		w.expect("the commands", w.ran, "[r0h0+r0h1 r2h0+r2h1]")
+	}
+}

@@ -95,6 +95,7 @@ func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
 		rack.MayReboot = rack.MayReboot || rack.Claim != "" && s.Reboots
 	case waited > allowed:
 		for _, h := range away {
+			h.MayReboot = rack.Claim != "" && s.Reboots && s.view.host(h.Name).answers() && !s.hasRebooted(rack, h)
 			h.LeftOut = clip(fmt.Sprintf("was not back within %v: it %s", s.Order.ReturnWithin.AsDuration(), s.whyNotBack(rack, h)))
 		}
 		s.countFailures(rack, len(away), away[0].Name+" "+away[0].LeftOut)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
@@ -103,9 +104,19 @@ func (s *State) followHosts(rack *ferryv1.RolloutRack) {
 	}
 }
 
-// hasForgottenCommand reports whether a checkpoint shows a start of the rack's command that the record lacks.
+// hasForgottenCommand reports whether a checkpoint shows a start of the rack's command that the record lacks. A
+// part may have been split since, so any of its hosts that has had a command counts, and so does any that has changed.
 func (s *State) hasForgottenCommand(rack *ferryv1.RolloutRack) bool {
-	return rack.Doubted && s.view.Commands.Has(s.Started.AsTime().UnixMicro(), rack.Name)
+	if !rack.Doubted {
+		return false
+	}
+	ordered := s.Started.AsTime().UnixMicro()
+	hasHadOne := func(before *ferryv1.RolloutHost) bool {
+		h := s.view.host(before.Name)
+		return differs(before.Boot, h.Boot) || differs(before.Software, h.Software) ||
+			slices.ContainsFunc(s.view.Commands.Racks, func(part string) bool { return fleet.Lists(part, h.Name) && s.view.Commands.Has(ordered, part) })
+	}
+	return s.view.Commands.Has(ordered, rack.Name) || s.isStriped() && slices.ContainsFunc(s.expected(rack), hasHadOne)
 }
 
 // mayOnlyHaveCrashed reports whether nothing but a reboot shows that a rack has had its command.
