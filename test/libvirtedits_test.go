@@ -233,3 +233,25 @@ func TestNoGuestFallsIntoThePortOfAnotherDomain(t *testing.T) {
 	here.sh("ovs-vsctl clear interface tap1 external_ids")
 	l.expect(0, "vm start db --at "+here.name)
 }
+
+// Bug 2165. A change that is under way keeps the source from going on, once it holds the domain.
+func TestNoSnapshotComesBackThatWasDeletedAsItsDiskLeft(t *testing.T) {
+	const path = libvirt.ImagesDir + "/db.qcow2"
+	l, here, there := newLabWithDrives(t)
+	here.sh("qemu-img convert -O qcow2 %s %s", l.image("db.raw", 'A'), path)
+	here.adopt(diskXML(path, "qcow2", "vda", ""))
+	l.ferry("vm", "stop", "db", "--force")
+	here.sh("for name in kept early late; do virsh snapshot-create-as db $name; done")
+
+	end := here.holdChanges(here.sh("virsh domuuid db"), roundTheDoor+"virsh snapshot-delete db early --metadata; echo $? >/run/early")
+	l.ferry("drain", here.name, "--id", "drain", "--detach")
+	here.sh("until [ -d /etc/libvirt/qemu/db.xml.new ]; do sleep 0.02; done; sleep 1") // time to read the records, if it did not wait
+	isLateDeleted := here.succeeds("virsh snapshot-delete db late --metadata")
+	end()
+	l.ferry("attach", "drain")
+	here.sh("until [ -s /run/early ]; do sleep 0.05; done; grep -x 0 /run/early")
+	want := map[bool]string{true: "kept", false: "kept\nlate"}[isLateDeleted]
+	if got := there.sh("virsh snapshot-list db --name"); got != want {
+		t.Errorf("the destination has the snapshots %q, and the source has confirmed %q", got, want)
+	}
+}

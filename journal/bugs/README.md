@@ -626,3 +626,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2190: after a second Ctrl-C, a rack reopens while its command still runs](bug-2190-an-interrupted-command.md) | Fixed. |
 | [Bug 2192: after `--return-within`, a host opens although its reboot is still to come](bug-2192-a-reboot-after-return-within.md) | Fixed. |
 | [Bug 2195: a repeat that sets a flag to zero is taken for one that leaves it out](bug-2195-a-flag-set-to-zero.md) | Open. |
+| [Bug 2163: as a move begins, a read-only client is told that a domain has no snapshots](bug-2163-snapshots-and-read-only-clients.md) | Open. |
+| [Bug 2165: a snapshot that is deleted as a stopped domain's disk leaves comes back](bug-2165-a-deleted-snapshot-comes-back.md) | Fixed, unless it goes round the door. |

@@ -60,6 +60,9 @@ func (c Config) Hold(ctx context.Context, vm fleet.Spec, digest string) error {
 	if err := c.withDaemon(ctx, vm, (*libvirt.Conn).Hold); err != nil {
 		return err
 	}
+	if err := c.Daemon.Door().AwaitChanges(ctx, markerOf(vm)); err != nil {
+		return err
+	}
 	_, now, err := c.DescribeShutOff(ctx, vm)
 	if err == nil && now.Digest() != digest {
 		return libvirt.ErrEdited

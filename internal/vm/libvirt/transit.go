@@ -28,9 +28,20 @@ func (a Adoptions) BeginLeaving(ctx context.Context, daemon Daemon, domain Marke
 	if err := errors.Join(os.MkdirAll(string(a.confirmed), 0o700), os.WriteFile(a.leavingFile(domain.UUID), nil, 0o600)); err != nil {
 		return err
 	}
+	return awaitChangesWhile(ctx, domain, func() bool {
+		return daemon.Door().IsChanging(domain.UUID) || daemon.Gap() != "" && !barDaemon(domain.Name)
+	})
+}
+
+// AwaitChanges returns once the daemon has answered each change of a domain that has passed the door.
+func (d Door) AwaitChanges(ctx context.Context, domain Marker) error {
+	return awaitChangesWhile(ctx, domain, func() bool { return d.IsChanging(domain.UUID) })
+}
+
+func awaitChangesWhile(ctx context.Context, domain Marker, isChanging func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, lastChangeTimeout)
 	defer cancel()
-	for daemon.Door().IsChanging(domain.UUID) || daemon.Gap() != "" && !barDaemon(domain.Name) {
+	for isChanging() {
 		if !wait.For(ctx, lastChangeInterval) {
 			return fmt.Errorf("libvirt has yet to finish a command that changes %s; try again once it has", domain.Name)
 		}

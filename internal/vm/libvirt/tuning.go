@@ -17,7 +17,7 @@ const (
 // from virt-install have about 20 KiB. maxUnpackedNeeds is twice the largest offer that a move can send.
 const maxNeedsBytes, maxUnpackedNeeds = 60 << 10, 4 << 20
 
-// A boot waits lastChangeTimeout for a command that is changing its domain. Both are guesses.
+// A boot, or a move of local disks, waits lastChangeTimeout for a command that is changing its domain. Both are guesses.
 const lastChangeTimeout, lastChangeInterval = 15 * time.Second, 5 * time.Millisecond
 
 // subscribeWait is how long a hang-up waits for the daemon to answer a subscription to its events.

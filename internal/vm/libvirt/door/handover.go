@@ -77,8 +77,16 @@ func (g guardedCall) awaitHandover() bool {
 	return true
 }
 
-// hasLeft reports whether another host has been given the last flags of a domain that is shut off.
-func (g guardedCall) hasLeft() bool { return !g.undefines() && libvirt.FlagsHaveLeft(g.domain.Name) }
+// hasLeft reports whether another host has been given what the call would change, of a domain that is shut off.
+// Its flags leave last. The daemon's own refusal does not cover its snapshots and checkpoints.
+func (g guardedCall) hasLeft() bool {
+	if g.undefines() {
+		return false
+	}
+	_, movesLive := g.images.Markers.Read(g.domain.UUID)
+	setsFlag := g.call.is(domainSetAutostart) || g.call.is(domainSetAutostartOnce)
+	return libvirt.FlagsHaveLeft(g.domain.Name) || !setsFlag && !movesLive && libvirt.IsHeld(g.domain.Name)
+}
 
 // mayBeDropped is for an edit that libvirt has just made. A destination undefines the domain if the
 // guest does not arrive, and until the guest is on its way it sets the source's flags.

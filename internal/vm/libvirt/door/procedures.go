@@ -13,18 +13,20 @@ type procedure = uint32
 
 // These are the procedures that the door knows by more than their effect.
 const (
-	connectOpen           procedure = 1
-	authList              procedure = 66
-	authPolkit            procedure = 70
-	domainCreate          procedure = 9
-	domainCreateXML       procedure = 10
-	domainCreateXMLFiles  procedure = 309
-	domainDefineXML       procedure = 11
-	domainDefineXMLFlags  procedure = 350
-	domainUndefine        procedure = 35
-	domainUndefineFlags   procedure = 231
-	revertToSnapshot      procedure = 192
-	restoreWithParameters procedure = 441
+	connectOpen            procedure = 1
+	authList               procedure = 66
+	authPolkit             procedure = 70
+	domainCreate           procedure = 9
+	domainCreateXML        procedure = 10
+	domainCreateXMLFiles   procedure = 309
+	domainDefineXML        procedure = 11
+	domainDefineXMLFlags   procedure = 350
+	domainUndefine         procedure = 35
+	domainUndefineFlags    procedure = 231
+	domainSetAutostart     procedure = 29
+	domainSetAutostartOnce procedure = 450
+	revertToSnapshot       procedure = 192
+	restoreWithParameters  procedure = 441
 )
 
 // procedures has each one whose arguments name a domain, a snapshot, a checkpoint, or saved memory to start from.
