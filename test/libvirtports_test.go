@@ -177,13 +177,22 @@ func TestAMoveLeavesNoGuestFrozen(t *testing.T) {
 	here.awaitTicks("db")
 
 	// Bug 1460. One that is made on the destination stays. A change that is under way there delays Ferry's question.
-	l.at(trace.Committed, func() {
-		there.sh(`setsid --fork flock --shared /run/libvirt/ferry-door/$(virsh domuuid db).changes \
-			sh -c 'touch /run/held; until virsh domfsfreeze db; do sleep 0.05; done; rm /run/held' >/dev/null 2>&1
-			until [ -e /run/held ]; do sleep 0.05; done`)
-	})
-	l.ferry("move", "db", "--to", there.name)
-	if said := there.sh("while [ -e /run/held ]; do sleep 0.05; done; sleep 3; virsh domfsthaw db"); !strings.Contains(said, "Thawed 1 ") {
-		t.Errorf("Ferry has thawed a backup's freeze: the backup's own thaw says %q", said)
+	freezeOnArrival := func(to *libvirtHost, way string) {
+		t.Helper()
+		l.at(trace.Committed, func() {
+			to.sh(`setsid --fork flock --shared /run/libvirt/ferry-door/$(virsh domuuid db).changes \
+				sh -c '%stouch /run/held; until virsh domfsfreeze db; do sleep 0.05; done; rm /run/held' >/dev/null 2>&1
+				until [ -e /run/held ]; do sleep 0.05; done`, way)
+		})
+		l.ferry("move", "db", "--to", to.name)
+		if said := to.sh("while [ -e /run/held ]; do sleep 0.05; done; sleep 3; virsh domfsthaw db"); !strings.Contains(said, "Thawed 1 ") {
+			t.Errorf("Ferry has thawed a backup's freeze: the backup's own thaw says %q", said)
+		}
 	}
+	freezeOnArrival(there, "")
+
+	// Bug 2121. So does one that a manager makes round the door.
+	here.daemon("manager", "sh", "-c", roundTheDoor+"{ echo list; sleep infinity; } | virsh")
+	here.sh("until [ -s /run/libvirt/ferry-door/gap ]; do sleep 0.05; done")
+	freezeOnArrival(here, roundTheDoor)
 }
