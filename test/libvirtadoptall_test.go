@@ -109,6 +109,8 @@ func TestOnlyADomainThatItsManagerHasDeletedIsReleased(t *testing.T) {
 	}
 	kept := []string{"parked r0h0 stopped", "crashed r0h0 lost", "off r0h0 stopped", "unloaded r0h0 stopped", "migrated r1h0 running", "reborn r0h0 running"}
 	l.awaitRecords(kept...)
+	l.ferry("vm", "stop", "crashed") // bug 2162
+	kept[1] = "crashed r0h0 stopped"
 	here.sh("virsh destroy reborn; virsh undefine reborn") // whose release shows that the others have had their time
 	l.awaitRecords(kept[:5]...)
 	l.expect(0, "vm show migrated", "7s")

@@ -81,6 +81,27 @@ func TestAPausedDomainMovesThereAndBackAndNeverRuns(t *testing.T) {
 	there.awaitTicks("db")
 }
 
+// Bugs 2160 and 2161. QEMU makes a guest's disks active, and writes its UEFI variables, only when the guest runs.
+func TestAPausedDomainArrivesWithItsVariablesAndOutlastsCommandsThatWaitForIt(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", "", "</os>", flashXML)
+	here.sh("virsh suspend db")
+	here.writeVariable("precious")
+
+	const resizes = 4 // each of which could be the first to have libvirt's job after the move
+	l.at(trace.Copying, func() {
+		for i := range resizes {
+			there.daemon("resize", "sh", "-c", fmt.Sprintf("until virsh blockresize db vda %dM >&2; do sleep 0.1; done; touch /run/resized-%[1]d", 2+i))
+		}
+	})
+	l.ferry("move", "db", "--to", there.name)
+	l.eventually("every resize has ended", func() bool { return there.sh("ls /run | grep -c resized- || true") == fmt.Sprint(resizes) })
+	l.eventually("the domain is suspended on its new host", func() bool { return l.vm("db").State == "suspended" && there.isLeftSuspended() })
+	if !there.hasVariable("precious") {
+		t.Error("the domain's next boot would lack its variables")
+	}
+}
+
 func TestNoFaultInItsMoveResumesAPausedDomain(t *testing.T) {
 	t.Parallel()
 	for _, side := range []string{"source", "destination"} {

@@ -71,7 +71,7 @@ func (w *managerWatch) look(ctx context.Context) error {
 	found := &deletedDomains{asked: time.Now()}
 	deleted, err := w.domains.Deleted(ctx)
 	for _, m := range deleted {
-		found.domains = append(found.domains, &agentv1.DeletedDomain{Name: m.Name, Uuid: m.UUID, RanHere: w.domains.Adoptions().RanHere(m.UUID)})
+		found.domains = append(found.domains, &agentv1.DeletedDomain{Name: m.Name, Uuid: m.UUID, RanHere: w.domains.Adoptions().WasEndedByOthers(m.UUID)})
 	}
 	w.deleted.Store(found)
 	return err

@@ -628,3 +628,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2195: a repeat that sets a flag to zero is taken for one that leaves it out](bug-2195-a-flag-set-to-zero.md) | Open. |
 | [Bug 2163: as a move begins, a read-only client is told that a domain has no snapshots](bug-2163-snapshots-and-read-only-clients.md) | Open. |
 | [Bug 2165: a snapshot that is deleted as a stopped domain's disk leaves comes back](bug-2165-a-deleted-snapshot-comes-back.md) | Fixed, unless it goes round the door. |
+| [Bug 2047: a boot is tried again on the host that has just refused it](bug-2047-a-boot-on-the-host-that-refused-it.md) | Fixed. |
+| [Bug 2048: a guest that was to restart stays off, if libvirtd crashes with it](bug-2048-libvirtd-dies-with-a-guest.md) | Fixed. |
+| [Bug 2160: a command that waits for a paused domain's move aborts its QEMU](bug-2160-a-command-aborts-a-paused-arrival.md) | Fixed for commands that pass the door. |
+| [Bug 2161: a paused domain's move loses its UEFI variables](bug-2161-a-paused-move-loses-uefi-variables.md) | Fixed. |
+| [Bug 2162: `--adopt-all` deletes a crashed transient domain's only definition](bug-2162-a-crash-passes-for-a-deletion.md) | Fixed. |

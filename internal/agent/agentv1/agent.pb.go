@@ -3252,7 +3252,7 @@ type DeletedDomain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Uuid  string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
-	// The domain has run on the host since that booted, and Ferry has neither ended nor undefined it there since.
+	// The domain has run on the host since that booted, and its guest or its manager has ended it: not Ferry, and not a crash.
 	RanHere       bool `protobuf:"varint,3,opt,name=ran_here,json=ranHere,proto3" json:"ran_here,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -152,6 +152,16 @@ func (c Config) markTransient(vm fleet.Spec) error {
 	return c.Markers.Write(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID, Transient: true})
 }
 
+// markInactive is for a marked domain. See libvirt.Marker.
+func (c Config) markInactive(vm fleet.Spec, inactive bool) error {
+	marker, marked := c.Markers.Read(vm.Domain.UUID)
+	if !marked || marker.Inactive == inactive {
+		return nil
+	}
+	marker.Inactive = inactive
+	return c.Markers.Write(marker)
+}
+
 func (c Config) movesAsTransient(vm fleet.Spec) bool {
 	marker, _ := c.Markers.Read(vm.Domain.UUID)
 	return marker.Transient

@@ -78,23 +78,37 @@ func (a Adoptions) Confirm(domain Marker) error {
 // Hold undoes Confirm.
 func (a Adoptions) Hold(id string) error { return a.confirmed.Remove(id) }
 
-const ranSuffix = ".ran"
+const ranSuffix, endedSuffix = ".ran", ".ended"
 
 // NoteRun says that the domain is running here. The note ends when the host loses power.
-func (a Adoptions) NoteRun(id string) error {
+func (a Adoptions) NoteRun(id string) error { return a.note(id + ranSuffix) }
+
+// NoteEnd says that the domain has been shut down or destroyed, and has not crashed.
+func (a Adoptions) NoteEnd(id string) error { return a.note(id + endedSuffix) }
+
+func (a Adoptions) note(name string) error {
 	if a.confirmed == "" {
 		return nil
 	}
-	return os.WriteFile(a.confirmed.path(id+ranSuffix), nil, 0o600)
+	return os.WriteFile(a.confirmed.path(name), nil, 0o600)
 }
 
-// ForgetRun comes before Ferry itself ends or undefines the domain.
-func (a Adoptions) ForgetRun(id string) error { return a.confirmed.Remove(id + ranSuffix) }
-
-// RanHere reports whether NoteRun still holds, so that somebody else is behind the domain's end.
-func (a Adoptions) RanHere(id string) bool {
-	_, err := os.Stat(a.confirmed.path(id + ranSuffix))
+func (a Adoptions) hasNote(name string) bool {
+	_, err := os.Stat(a.confirmed.path(name))
 	return a.confirmed != "" && err == nil
+}
+
+// ForgetRun comes before a new copy, and before Ferry itself ends or undefines the domain.
+func (a Adoptions) ForgetRun(id string) error {
+	return errors.Join(a.confirmed.Remove(id+ranSuffix), a.confirmed.Remove(id+endedSuffix))
+}
+
+// RanHere reports whether NoteRun still holds, so that Ferry is not behind the domain's end.
+func (a Adoptions) RanHere(id string) bool { return a.hasNote(id + ranSuffix) }
+
+// WasEndedByOthers reports whether the domain's guest or its manager has ended it.
+func (a Adoptions) WasEndedByOthers(id string) bool {
+	return a.RanHere(id) && a.hasNote(id+endedSuffix)
 }
 
 // TakeDeferred reports whether the hook has refused to start the domain, and forgets that.

@@ -72,6 +72,9 @@ type Marker struct {
 	// Transient means that the move has neither taken nor brought a definition. One that this host has is an operator's, and stays.
 	Transient bool `json:"transient,omitzero"`
 
+	// Inactive means that the guest moves paused, and that its QEMU's disks may be inactive: see Conn.ActivateDisks.
+	Inactive bool `json:"inactive,omitzero"`
+
 	// OwesBoot means that the guest has powered off for a reboot. It boots if the domain turns out to be this host's.
 	OwesBoot bool `json:"owes_boot,omitzero"`
 

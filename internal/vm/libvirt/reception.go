@@ -87,7 +87,7 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	if err == nil {
 		err = cmp.Or(c.RefreshPools(offer.Running), c.RefreshPools(offer.Persistent))
 	}
-	if err == nil && len(offer.Copied) > 0 {
+	if err == nil {
 		err = c.takeVariables(offer, running)
 	}
 	return offer, disks, err

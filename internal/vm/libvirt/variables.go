@@ -18,7 +18,8 @@ import (
 // This file looks after the file of UEFI variables that an arriving domain is about to write.
 //
 // QEMU's stream carries the variables, but the destination's QEMU writes them only when the guest runs. A
-// domain whose local disks have arrived cannot go back if that QEMU dies first. So its offer has them too.
+// paused guest may never run there, and a domain whose local disks have arrived cannot go back if that QEMU dies
+// first. So their offers have the variables too.
 
 // maxVariables leaves room in an offer for the definitions. OVMF's largest file has 528 KiB.
 const maxVariables = fleet.MiB
@@ -29,7 +30,7 @@ func (c *Conn) addVariables(offer *Offer, live *Definition) (err error) {
 		offer.Variables, err = os.ReadFile(offer.VariablesPath)
 	}
 	if fleet.Bytes(len(offer.Variables)) > maxVariables {
-		return fmt.Errorf("the domain has local disks, and over %v of UEFI variables; shut it down to move it", maxVariables)
+		return fmt.Errorf("the domain is paused or has local disks, and has over %v of UEFI variables; shut it down to move it", maxVariables)
 	}
 	return err
 }

@@ -81,7 +81,7 @@ func (s *session) takeIfGuarded(call *frame) bool {
 			slog.Warn("a domain will end if the door dies", "error", err)
 		}
 	}
-	guard := s.guardFor(call)
+	guard := s.holdWhileInactive(call, s.guardFor(call))
 	if guard == nil {
 		return false
 	}
