@@ -31,6 +31,15 @@ faults:
 	}
 }
 
+// Bug 2150. The destination's heartbeats go on, since they cross the main link. TCP would wait for two minutes.
+func TestADrainLeavesADestinationWhoseLinkForMovesDiesInThePause(t *testing.T) {
+	newLab(t, `name: two-links
+fleet: {racks: 3, hosts_per_rack: 1, host_memory: 512MiB, host_link: 1Gbit, move_link: 300Mbit}
+vms: [{group: db, at: [r0], memory: 32MiB, dirty: {rate: 100MB/s, working_set: 0.2}, policy: {max_silence: 2s, max_slowdown: 0}}]
+steps: [{drain: r0, deadline: 110s}]
+faults: [{when: {vm: db-0, phase: paused}, target: destination, link: move, do: cut}]`).run()
+}
+
 // sentOn is what a host has sent on one of its links.
 func (l *lab) sentOn(netFlag, nic string) fleet.Bytes {
 	counters := l.shIn(netFlag, "ip -j -s link show "+nic+" | jq .[0].stats64.tx.bytes")

@@ -315,6 +315,8 @@ func (r *relayer) sendLastPages(policy fleet.Policy) (took time.Duration, err er
 		return 0, err
 	}
 	began := time.Now()
+	r.supervisor.inHotPass.Store(true)
+	defer r.supervisor.inHotPass.Store(false)
 	if err := r.sendNamed(false); err != nil {
 		return 0, err
 	}

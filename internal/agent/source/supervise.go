@@ -41,7 +41,7 @@ type supervisor struct {
 
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
-	inHotPass     atomic.Bool
+	inHotPass     atomic.Bool // or in the last pass
 	inPause       atomic.Bool // which has begun in time, so the deadline must not cut its last pass short
 	awaitsStorage atomic.Bool // and so gives the path nothing to carry
 }

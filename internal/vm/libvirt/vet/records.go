@@ -20,7 +20,7 @@ func (r Rules) Snapshot(host Host, name, uuid, text string, edit func(definition
 	}
 	// The other parts are checked as those of a definition would be.
 	identity := []*element{{name: "name", text: name}, {name: "uuid", text: uuid}}
-	devices, others := &element{name: "devices"}, &element{name: "domain", children: slices.Clone(identity)}
+	devices, others := &element{name: "devices"}, &element{name: "domain", children: identity}
 	for i, part := range record.children {
 		switch part.name {
 		case "memory":
@@ -32,7 +32,7 @@ func (r Rules) Snapshot(host Host, name, uuid, text string, edit func(definition
 		case "cookie":
 			others.children = append(others.children, slices.DeleteFunc(slices.Clone(part.children), func(e *element) bool { return e.name == "slirpHelper" })...)
 		case "domain", "inactiveDomain":
-			record.children[i], err = r.definitionIn(host, part, identity, edit)
+			record.children[i], err = r.definitionIn(host, part, name, uuid, edit)
 		}
 		if err != nil {
 			return "", err
@@ -43,12 +43,12 @@ func (r Rules) Snapshot(host Host, name, uuid, text string, edit func(definition
 	return record.String(), err
 }
 
-func (r Rules) definitionIn(host Host, part *element, identity []*element, edit func(string) (string, error)) (*element, error) {
-	for _, own := range identity {
-		if theirs := part.child(own.name); theirs == nil || theirs.text != own.text {
-			return nil, errors.New("the definition is that of another domain")
-		}
+func (r Rules) definitionIn(host Host, part *element, name, uuid string, edit func(string) (string, error)) (*element, error) {
+	theirName, theirUUID := part.child("name"), part.child("uuid")
+	if theirName == nil || theirUUID == nil || theirUUID.text != uuid {
+		return nil, errors.New("the definition is that of another domain")
 	}
+	*theirName = element{name: "name", text: name} // libvirt leaves the old one when it renames a domain
 	definition := *part
 	definition.name = "domain"
 	text, err := r.Persistent(host, definition.String())

@@ -23,12 +23,16 @@ func TestWhatARecordMayNotSay(t *testing.T) {
 	if text, err := check(name + domain(notes)); err != nil || !strings.Contains(text, notes) {
 		t.Errorf("metadata gave %q, %v", text, err)
 	}
+	// Bug 2164. libvirt leaves the old name in the snapshots of a domain that is renamed.
+	if text, err := check(name + strings.Replace(then, ">db<", ">bank<", 1)); err != nil || strings.Contains(text, "bank") || !strings.Contains(text, "<name>db</name>") {
+		t.Errorf("a snapshot under another name gave %q, %v", text, err)
+	}
 	thief := domain(disk("raw", "file='/etc/shadow'", ""))
 	for _, parts := range []string{
 		name + thief,
 		name + then + inactive.Replace(thief),
 		name + then + thief,
-		name + strings.Replace(then, ">db<", ">bank<", 1),
+		name + strings.Replace(then, "<name>db</name>", "", 1),
 		name + inactive.Replace(strings.Replace(then, "1234", "5678", 1)),
 		name + "<memory snapshot='external' file='/guests/planted'/>",
 		name + "<disks><disk name='vda'><source file='/etc/shadow'/></disk></disks>",
