@@ -15,13 +15,17 @@ import (
 )
 
 func (a *api) TryPaths(ctx context.Context, req *connect.Request[agentv1.TryPathsRequest]) (*connect.Response[agentv1.TryPathsResponse], error) {
-	_, hasTunnel := a.kernel.(realKernel)
+	kernel, isReal := a.kernel.(realKernel)
+	hasTunnel := isReal && kernel.UsesTunnel()
 	if req.Msg.To != "" {
 		addr, err := netip.ParseAddr(req.Msg.Addr)
 		if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		if err := a.tryPathsTo(ctx, fleet.Host{Name: req.Msg.To, Addr: addr}); err != nil {
+		if err = a.tryPortForMoves(ctx, fleet.Host{Name: req.Msg.To, Addr: addr}); err == nil && hasTunnel {
+			err = kernel.SendTestFrame(addr)
+		}
+		if err != nil {
 			return reply[agentv1.TryPathsResponse](nil, err)
 		}
 	}
@@ -35,14 +39,16 @@ func (a *api) TryPaths(ctx context.Context, req *connect.Request[agentv1.TryPath
 	return reply(answer, err)
 }
 
-func (a *api) tryPathsTo(ctx context.Context, to fleet.Host) error {
-	conn, err := a.dialer.Dial(ctx, to, stream.Hello{Purpose: stream.Probe})
-	if err != nil {
-		return fmt.Errorf("connect to TCP port %d: %w", fleet.CopyPort, err)
-	}
-	conn.Close()
-	if kernel, hasTunnel := a.kernel.(realKernel); hasTunnel {
-		return kernel.SendTestFrame(to.Addr)
+// tryPortForMoves dials on the main network, which a move's link crosses, and on any network for moves.
+func (a *api) tryPortForMoves(ctx context.Context, to fleet.Host) error {
+	onMainNetwork := a.dialer
+	onMainNetwork.Self.MoveNetwork = fleet.MoveNetwork{}
+	for _, dialer := range []stream.Dialer{onMainNetwork, a.dialer} {
+		conn, err := dialer.Dial(ctx, to, stream.Hello{Purpose: stream.Probe})
+		if err != nil {
+			return fmt.Errorf("connect to TCP port %d: %w", fleet.CopyPort, err)
+		}
+		conn.Close()
 	}
 	return nil
 }

@@ -633,5 +633,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2160: a command that waits for a paused domain's move aborts its QEMU](bug-2160-a-command-aborts-a-paused-arrival.md) | Fixed for commands that pass the door. |
 | [Bug 2161: a paused domain's move loses its UEFI variables](bug-2161-a-paused-move-loses-uefi-variables.md) | Fixed. |
 | [Bug 2162: `--adopt-all` deletes a crashed transient domain's only definition](bug-2162-a-crash-passes-for-a-deletion.md) | Fixed. |
-| [Bug 2150: a drain hangs if the destination's link for moves dies in the pause](bug-2150-a-link-dies-in-the-pause.md) | Fixed. |
+| [Bug 2150: a drain hangs if the destination's link for moves dies in the pause](bug-2150-a-link-dies-in-the-pause.md) | Fixed in part. |
 | [Bug 2164: a renamed domain with a snapshot blocks its host's drain](bug-2164-a-renamed-domain-with-a-snapshot.md) | Fixed. |
+| [Bug 2151: a rollout fails every healthy host if no VM is on a tenant's network](bug-2151-a-rollout-without-tenants.md) | Fixed. |
+| [Bug 2152: a rollout reopens a host to which no VM can move](bug-2152-the-trial-misses-the-main-network.md) | Fixed. |
+| [Bug 2153: a rollout is refused for a domain that has just been adopted](bug-2153-a-rollout-after-an-adoption.md) | Open. |

@@ -1,6 +1,6 @@
 # Bug 2150: a drain hangs until its deadline if the destination's link for moves dies in the pause
 
-**State:** fixed.
+**State:** fixed, but not for a link that dies while a retry compares the memories. That stage sends nothing for long, so it still waits for TCP's two minutes.
 
 **How it showed.** An independent review of the core cut that link for good while the last pages were sent. The keeper resumed the VM, but the attempt lasted until the drain's deadline, although two other hosts were free.
 

@@ -6058,7 +6058,7 @@ func (x *TryPathsRequest) GetAddr() string {
 
 type TryPathsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False for a modelled host.
+	// False for a modelled host, one that has had no tenant's route, and one whose own VXLAN has the port.
 	HasTunnel bool `protobuf:"varint,1,opt,name=has_tunnel,json=hasTunnel,proto3" json:"has_tunnel,omitempty"`
 	// How many frames this host has dropped. Each VXLAN packet from another host's TryPaths adds one.
 	Dropped       uint64 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`

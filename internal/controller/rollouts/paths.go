@@ -55,13 +55,13 @@ func (r *Roller) tryPathsBetween(ctx context.Context, host, peer inventory.Host)
 	for _, ends := range [][2]inventory.Host{{peer, host}, {host, peer}} {
 		from, to := ends[0], ends[1]
 		before, errBefore := try(to, inventory.Host{})
-		_, errSend := try(from, to)
+		sent, errSend := try(from, to)
 		wait.For(ctx, frameTravelTime)
 		after, errAfter := try(to, inventory.Host{})
 		if err := cmp.Or(errBefore, errSend, errAfter); err != nil {
 			return err
 		}
-		if after.HasTunnel && after.Dropped <= before.Dropped {
+		if sent.HasTunnel && after.HasTunnel && after.Dropped <= before.Dropped {
 			return fmt.Errorf("has failed a trial of its paths: %s gets no VXLAN packets from %s", to.Name, from.Name)
 		}
 	}

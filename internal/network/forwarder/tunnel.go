@@ -105,6 +105,9 @@ func checkPortIsFree(links *netlink.Handle) error {
 	return err
 }
 
+// UsesTunnel reports whether the tunnel should be up.
+func (f *Forwarder) UsesTunnel() bool { return f.needsTunnel.Load() && checkPortIsFree(f.links) == nil }
+
 // TryTunnel brings the tunnel up, and installs all the firewall's rules, as a host's first route would.
 func (f *Forwarder) TryTunnel() error {
 	f.needsTunnel.Store(true)
