@@ -76,9 +76,11 @@ func TestADomainThatWasLostInItsMoveStartsAgainOnItsSource(t *testing.T) {
 	})
 	l.moveUntil(cut)
 	here.boot()
-	l.eventually("libvirt starts the domain", func() bool {
-		out, err := here.attempt("virsh start db")
-		return err == nil || isStartedByAgent(out)
+	l.eventuallyObeyed("libvirt starts the domain", func() error {
+		if out, err := here.attempt("virsh start db"); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
 	})
 	here.sh("virsh list --autostart --name | grep db")
 	l.eventually("Ferry has taken it back", func() bool { return l.vm("db").State == "running" })

@@ -85,9 +85,9 @@ func (d flushingDomain) awaitState(state string) {
 
 func (d flushingDomain) start(host string) {
 	d.t.Helper()
-	d.eventually("libvirt starts the domain on "+host, func() bool {
+	d.eventuallyObeyed("libvirt starts the domain on "+host, func() error {
 		_, err := d.virshOn(host, "start", "db-0")
-		return err == nil || isStartedByAgent(err.Error())
+		return err
 	})
 	d.awaitState("running")
 }

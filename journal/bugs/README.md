@@ -638,3 +638,4 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2151: a rollout fails every healthy host if no VM is on a tenant's network](bug-2151-a-rollout-without-tenants.md) | Fixed. |
 | [Bug 2152: a rollout reopens a host to which no VM can move](bug-2152-the-trial-misses-the-main-network.md) | Fixed. |
 | [Bug 2153: a rollout is refused for a domain that has just been adopted](bug-2153-a-rollout-after-an-adoption.md) | Open. |
+| [Bug 2210: a starved domain gets one frame twice](bug-2210-a-starved-guest-gets-a-frame-twice.md) | Open. |

@@ -70,7 +70,7 @@ func TestAVMIsReleasedOnlyOnceALateCheckHasPassed(t *testing.T) {
 // Otherwise the VM would not be marked, and its next move might commit a missed write.
 func TestAPauseThatFailsForAnotherReasonStillReportsAMissedWrite(t *testing.T) {
 	c := newChecker(t, fleet.DefaultPolicy)
-	c.spec.Memory = 64 * fleet.GiB
+	c.spec.Memory, c.supervisor = 64*fleet.GiB, new(supervisor)
 	c.sender, c.checks = &senderWithRecentMiss{PageSender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil)}, precopy.NewCheckRule(c.spec.Memory, c.spec.Memory)
 	c.vm, c.callOffPause = unsavableVM{failure: errors.New("a device is busy")}, func() error { return nil }
 	c.progress = &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}}

@@ -46,7 +46,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 	for _, test := range tests {
 		resumed, policy := false, fleet.Policy{MaxSilence: time.Hour}
 		c := &copier{
-			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(2 * time.Hour)}}}, delivered: func() uint64 { return 0 },
+			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(2 * time.Hour)}}}, delivered: func() uint64 { return 0 }, supervisor: new(supervisor),
 			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil }, noteCalledOff: func(time.Time) {},
 			sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report), reached: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}
@@ -75,7 +75,7 @@ func (vm *heldVM) PausePrepared(watchdog time.Duration) error {
 func TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain(t *testing.T) {
 	policy, vm := fleet.Policy{MaxSilence: 50 * time.Millisecond}, &heldVM{held: 20 * time.Millisecond, answer: keeper.ErrHoldLapsed}
 	c := &copier{
-		ctx: t.Context(), planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}},
+		ctx: t.Context(), planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}}, supervisor: new(supervisor),
 		vm: vm, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
 	}
 	if _, err := c.pause(); !errors.Is(err, errPauseRanLate) || vm.watchdog != 15*time.Millisecond {
@@ -99,7 +99,7 @@ func TestAHoldLeavesRoomForTheWarmUp(t *testing.T) {
 	for _, test := range tests {
 		vm := &heldVM{held: test.held, answer: keeper.ErrHoldLapsed}
 		c := &copier{
-			ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * ms}, forecast: precopy.Forecast{Pause: test.forecast}, rehearsed: test.rehearsed, warmUp: 30 * ms,
+			ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * ms}, forecast: precopy.Forecast{Pause: test.forecast}, rehearsed: test.rehearsed, warmUp: 30 * ms, supervisor: new(supervisor),
 			progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}},
 			vm:       vm, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
 		}
@@ -113,7 +113,7 @@ func TestAHoldLeavesRoomForTheWarmUp(t *testing.T) {
 func TestAnEarlierHoldDoesNotStopThePassesWhileTheDestinationChecksItsDisk(t *testing.T) {
 	answers := make(chan stream.Message, 1)
 	c := &copier{
-		ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * time.Millisecond}, progress: new(progress), disk: &diskCheck{link: &stream.Link{In: answers}},
+		ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * time.Millisecond}, progress: new(progress), disk: &diskCheck{link: &stream.Link{In: answers}}, supervisor: new(supervisor),
 		vm: &heldVM{held: time.Minute}, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
 	}
 	go func() {
@@ -130,7 +130,7 @@ func newChecker(t *testing.T, policy fleet.Policy) *copier {
 	region := memory.Region{File: must.Get(os.Create(filepath.Join(t.TempDir(), "memory"))), Size: fleet.MiB}
 	t.Cleanup(func() { region.File.Close() })
 	return &copier{
-		ctx: t.Context(), planned: policy, rule: precopy.NewStopRule(policy, 0, 0), log: slog.New(slog.DiscardHandler),
+		ctx: t.Context(), planned: policy, rule: precopy.NewStopRule(policy, 0, 0), log: slog.New(slog.DiscardHandler), supervisor: new(supervisor),
 		sender: pages.NewSender(region, nil, keyed.NewKeys(), make([]pages.Conn, 1)), delivered: func() uint64 { return 0 },
 	}
 }
@@ -334,7 +334,7 @@ func TestAVMIsThrottledWithinItsPolicyAndOnlyWhileItsMoveMayFinish(t *testing.T)
 	defer tracker.Close()
 	m, vm := new(Outbound), throttledVM{stalls: make(chan float64, 1)}
 	c := &copier{
-		ctx: t.Context(), planned: fleet.Policy{MaxSlowdown: 0.5}, forecast: precopy.Forecast{Slowdown: 0.2},
+		ctx: t.Context(), planned: fleet.Policy{MaxSlowdown: 0.5}, forecast: precopy.Forecast{Slowdown: 0.2}, supervisor: new(supervisor),
 		vm: vm, tracker: tracker, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), progress: &m.progress, stats: new(trace.Report),
 	}
 	m.progress.now.Grant = control.Grant{Mode: control.Finish, Rate: fleet.MBps}

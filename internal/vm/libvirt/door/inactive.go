@@ -25,9 +25,10 @@ func (g guardedCall) mayNeedActiveDisks() bool {
 	return slices.ContainsFunc([]uint32{domainBlockResize, domainCoreDump, domainCoreDumpWithFormat}, g.call.is)
 }
 
+// isInactive goes by the marker alone, since libvirt takes the move's job before any file shows a QEMU.
 func (g guardedCall) isInactive() bool {
 	marker, _ := g.images.Markers.Read(g.domain.UUID)
-	return marker.Inactive && (g.daemon.Arrival(marker.Name) != "" || g.daemon.HasGuest(marker.Name))
+	return marker.Inactive
 }
 
 // holdWhileInactive puts that wait before a call's guard, which may be nil.
