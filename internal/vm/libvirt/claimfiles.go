@@ -16,38 +16,49 @@ import (
 
 // This file is what a host's own files say to package claim.
 
-const lentSuffix, refusedSuffix = ".lent", ".refused"
+const lentSuffix, migratedSuffix, refusedSuffix = ".lent", ".migrated", ".refused"
 
 // Lend notes that a domain may run elsewhere, though the ledger still gives it to this host. The
 // note need not outlast a boot, which ends the domain's confirmation.
-func (a Adoptions) Lend(id string) error { return a.lend(id, "") }
-
-// NoteMigration is Lend for a guest that libvirt may have sent to a host that the leader has not been told of.
-func (a Adoptions) NoteMigration(id string) error { return a.lend(id, string(claim.Migrated)) }
-
-func (a Adoptions) lend(id, how string) error {
+func (a Adoptions) Lend(id string) error {
 	if a.confirmed == "" {
 		return nil
 	}
-	return errors.Join(a.confirmed.create(), os.WriteFile(a.confirmed.path(id+lentSuffix), []byte(how), 0o600))
+	if err := errors.Join(a.confirmed.create(), os.WriteFile(a.confirmed.path(id+lentSuffix), nil, 0o600)); err != nil {
+		return err
+	}
+	return a.adopted.Remove(id + migratedSuffix) // the leader knows where it is
+}
+
+// NoteMigration is Lend for a guest that libvirt may have sent to a host that the leader has not been told of.
+// Nobody else knows of that, so this note does outlast a boot.
+func (a Adoptions) NoteMigration(id string) error {
+	return durable.WriteFile(a.adopted.path(id+migratedSuffix), nil)
 }
 
 // Migrated lists the UUIDs that NoteMigration was given, until EndLoan.
 func (a Adoptions) Migrated() (ids []string) {
-	paths, _ := filepath.Glob(a.confirmed.path("*" + lentSuffix)) // the pattern is well formed
-	for _, path := range paths {
-		if note, err := os.Stat(path); a.confirmed != "" && err == nil && note.Size() > 0 {
-			ids = append(ids, strings.TrimSuffix(filepath.Base(path), lentSuffix))
+	files, _ := os.ReadDir(string(a.adopted)) // most hosts have no such directory
+	for _, file := range files {
+		if id, found := strings.CutSuffix(file.Name(), migratedSuffix); found {
+			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-// IsLent holds from Lend until EndLoan.
-func (a Adoptions) IsLent(id string) bool { return isThere(a.confirmed.path(id + lentSuffix)) }
+// IsLent holds from Lend or NoteMigration until EndLoan.
+func (a Adoptions) IsLent(id string) bool {
+	return isThere(a.confirmed.path(id+lentSuffix)) || isThere(a.adopted.path(id+migratedSuffix))
+}
 
 // EndLoan needs the leader's word that the domain runs nowhere else, or a handover.
-func (a Adoptions) EndLoan(id string) error { return a.confirmed.Remove(id + lentSuffix) }
+func (a Adoptions) EndLoan(id string) error {
+	if !a.IsLent(id) {
+		return nil
+	}
+	return errors.Join(a.confirmed.Remove(id+lentSuffix), a.adopted.Remove(id+migratedSuffix))
+}
 
 // NoteRefusal says that the hook has named the domain's file to an operator. If that file then goes
 // otherwise than by Remove, the operator has vouched for the domain.

@@ -40,7 +40,7 @@ done
 # Any other may be a copy of another host's. It does not depend on the program, but obeys its refusal.
 case $2 in
 start) exit 0 ;;
-started | stopped) [ -f "/run/libvirt/ferry-door/start-$id" ] || exit 0 ;;
+started | stopped) [ -f "/run/libvirt/ferry-door/start-$id" ] || [ -f "/run/libvirt/ferry-door/opening-$id" ] || exit 0 ;;
 esac
 printf '%s\n' "$definition" | "$ferry" libvirt-hook "$2" "$markers" "$id"
 [ $? -ne 3 ]

@@ -11,9 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/claim"
 )
 
 // This file holds a start for which this host has no claim, until the leader has lent it one. The hook
@@ -63,8 +65,8 @@ type StartAnswer struct {
 // IsFinal reports whether the start need wait for no later answer.
 func (a StartAnswer) IsFinal() bool { return a.Allowed || a.StaleImage != "" }
 
-// The hook's stub knows startPrefix too.
-const startPrefix, answerPrefix = "start-", "answer-"
+// The hook's stub knows startPrefix and openingPrefix too.
+const startPrefix, answerPrefix, openingPrefix = "start-", "answer-", "opening-"
 
 // BeginStart has Starts list a start until EndStart, and returns it with a new token.
 func (d Door) BeginStart(start StartByHand) (StartByHand, error) {
@@ -77,6 +79,41 @@ func (d Door) BeginStart(start StartByHand) (StartByHand, error) {
 func (d Door) EndStart(id string) {
 	_ = os.Remove(d.Path(startPrefix + id)) // most starts have no file
 	_ = os.Remove(d.Path(answerPrefix + id))
+	_ = os.Remove(d.Path(openingPrefix + id))
+}
+
+// EndAllStarts is for a daemon that has just begun.
+func (d Door) EndAllStarts() {
+	for _, prefix := range []string{startPrefix, openingPrefix} {
+		paths, _ := filepath.Glob(d.Path(prefix + "*")) // the pattern is well formed
+		for _, path := range paths {
+			d.EndStart(strings.TrimPrefix(filepath.Base(path), prefix))
+		}
+	}
+}
+
+// BeginOpening notes the keys of a domain that is about to start, until EndStart. If another such domain
+// shares one, it returns that domain's name instead. libvirt lists neither of them yet.
+func (d Door) BeginOpening(domain Marker, keys []claim.Key) (twin string) {
+	type opening struct {
+		Marker
+		Keys []claim.Key `json:"keys"`
+	}
+	_ = os.MkdirAll(string(d), 0o700) // a full /run must not stop a start
+	if lock, err := os.OpenFile(d.Path("openings.lock"), os.O_RDONLY|os.O_CREATE, 0o600); err == nil {
+		defer lock.Close()
+		_ = unix.Flock(int(lock.Fd()), unix.LOCK_EX)
+	}
+	paths, _ := filepath.Glob(d.Path(openingPrefix + "*")) // the pattern is well formed
+	for _, path := range paths {
+		var other opening
+		if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &other) == nil && other.UUID != domain.UUID && claim.Overlap(keys, other.Keys) {
+			return other.Name
+		}
+	}
+	text, _ := json.Marshal(opening{domain, keys}) // of plain fields, so it cannot fail
+	_ = os.WriteFile(d.Path(openingPrefix+domain.UUID), text, 0o600)
+	return ""
 }
 
 // Starts lists the starts that have begun and not ended.

@@ -28,12 +28,27 @@ type guardedCall struct {
 
 // guardFor returns nil for a call that passes at once.
 func (d *door) guardFor(call *frame) guard {
-	g := guardedCall{door: d, call: call, effect: effectOf(call)}
-	if g.effect == starts || call.is(revertToSnapshot) { // which can start a domain too
-		d.noteManner(call)
+	next := d.guardOfEffect(call)
+	if effectOf(call) == starts || !takesXML(call) || !isStarting(call) {
+		return next
 	}
-	if g.effect == harmless || g.effect == starts || g.effect == restores {
+	return func(forward func() *frame) *frame { // a definition waits for a start as another start does
+		if awaitWhile(handoverTimeout, func() bool { return isStarting(call) }); next == nil {
+			return forward()
+		}
+		return next(forward)
+	}
+}
+
+func (d *door) guardOfEffect(call *frame) guard {
+	g := guardedCall{door: d, call: call, effect: effectOf(call)}
+	switch {
+	case g.effect == starts:
+		return g.start
+	case g.effect == harmless, g.effect == restores:
 		return nil
+	case call.is(revertToSnapshot): // which can start a domain too
+		d.noteManner(call)
 	}
 	for _, subject := range subjectsOf(call) {
 		var isAdopted bool

@@ -1,6 +1,8 @@
 package door
 
 import (
+	"sync"
+
 	"github.com/google/uuid"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -8,6 +10,25 @@ import (
 )
 
 // This file serves libvirt's hook, which decides on every start.
+
+// starting has the names of the domains whose starts libvirt has yet to answer.
+var starting sync.Map
+
+func isStarting(call *frame) bool {
+	_, found := starting.Load(subjectsOf(call)[0].Name)
+	return found
+}
+
+// start forwards one start of a domain at a time. While the hook waits for the leader, libvirt would have
+// the next wait with its list of domains locked, and so hold up the resume of any guest that arrives.
+func (g guardedCall) start(forward func() *frame) *frame {
+	name := subjectsOf(g.call)[0].Name
+	if awaitWhile(startsTimeout, func() bool { _, taken := starting.LoadOrStore(name, true); return taken }) {
+		defer starting.Delete(name)
+	}
+	g.noteManner(g.call)
+	return forward()
+}
 
 // noteManner tells the hook what libvirt does not: whether a call is more than a plain `virsh start`.
 func (d *door) noteManner(call *frame) {

@@ -25,6 +25,9 @@ const (
 	// A change waits intentTimeout for the ledger, which leaves time for an election, and then storageTimeout for shared storage.
 	intentTimeout, storageTimeout = 3 * time.Second, 3 * time.Second
 
+	// startsTimeout is how long a start waits for earlier ones of its domain, before it is left to libvirt.
+	startsTimeout = 2 * time.Minute
+
 	// recordsTimeout is how long a start waits for a store that is down.
 	recordsTimeout = time.Second
 

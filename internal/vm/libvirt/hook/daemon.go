@@ -38,9 +38,7 @@ func DaemonStarts(markers libvirt.Markers, pid string) error {
 	if !runsDomains(pid) {
 		return errors.Join(errs...)
 	}
-	for _, start := range files.Starts() { // the last daemon has died in them, and any QEMU of theirs is listed
-		files.EndStart(start.UUID)
-	}
+	files.EndAllStarts() // the last daemon has died in them, and any QEMU of theirs is listed
 	errs = append(errs, markers.NoteUnseenEnds())
 	var all []status
 	for _, file := range libvirt.DefaultDaemon.StatusFiles() {

@@ -60,7 +60,7 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 		return files.NoteManner(d.UUID, claim.Special)
 	case "migrate": // the guest brings its own images
 		if d.Markers.IsAdmitting(d.UUID) {
-			return nil // its keeper has emptied the record
+			return d.noteAdmission() // its keeper has emptied the record
 		}
 		if err := files.NoteManner(d.UUID, claim.Migrated); err != nil || !d.isAdopted() {
 			return err

@@ -71,7 +71,13 @@ func TestABrokenProgramOnlyKeepsFerrysDomainsFromStarting(t *testing.T) {
 func TestAMarkedDomainStartsOnlyWhileFerryAdmitsIt(t *testing.T) {
 	markers := markedDomain(t)
 	prepare := func() error { return Run("prepare", markers, id, strings.NewReader(definition)) }
-	must.Do(t, markers.Admitting(id, prepare))
+	if markers.Admitting(id, prepare) == nil {
+		t.Error("a start that is no migration passes for the move's")
+	}
+	must.Do(t, markers.Admitting(id, func() error {
+		must.Do(t, Run("migrate", markers, id, strings.NewReader(definition)))
+		return prepare()
+	}))
 	if prepare() == nil {
 		t.Error("the domain may still start afterwards")
 	}

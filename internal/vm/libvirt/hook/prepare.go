@@ -18,7 +18,7 @@ type Refusal struct{ error }
 
 func (d Domain) prepare() error {
 	manner := files.TakeManner(d.UUID)
-	if d.Markers.IsAdmitting(d.UUID) {
+	if d.takeAdmission() {
 		manner = claim.Admitted
 	}
 	if err := d.newStart(manner).awaitClaims(); err != nil {

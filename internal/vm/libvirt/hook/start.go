@@ -85,11 +85,15 @@ func (s *start) checkNoTwinRuns(subjects []claim.Subject) error {
 	if s.manner == claim.Admitted || s.manner == claim.Migrated || len(s.keys) == 1 || !slices.ContainsFunc(subjects, isFleets) {
 		return nil
 	}
+	twin := files.BeginOpening(s.marker(), s.keys) // first, so that a domain that starts meanwhile is not missed
 	for _, other := range libvirt.DefaultDaemon.Active() {
 		if other.Name != s.Name && claim.Overlap(s.keys, libvirt.DefaultDaemon.DiskKeysOfRun(other.Name)) {
-			return Refusal{fmt.Errorf("%s would be a second copy of %s, which runs on this host and writes one of its disks. "+
-				"Shut that down, or make the disk <shareable/> in both", s.Name, other.Name)}
+			twin = other.Name
 		}
+	}
+	if twin != "" {
+		return Refusal{fmt.Errorf("%s would be a second copy of %s, which runs on this host and writes one of its disks. "+
+			"Shut that down, or make the disk <shareable/> in both", s.Name, twin)}
 	}
 	return nil
 }
