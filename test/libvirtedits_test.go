@@ -224,6 +224,9 @@ func TestNoGuestFallsIntoThePortOfAnotherDomain(t *testing.T) {
 	}
 
 	// A boot may use a port that an operator has set up on each host, unless that is labelled as another guest's.
+	l.eventually("the old copy has ended, with its TAPs", func() bool {
+		return here.state("db") == "" && !here.succeeds("ls /sys/class/net | grep tap[123]")
+	})
 	l.ferry("vm", "stop", "db", "--force")
 	here.sh("ovs-vsctl set port tap1 tag=9")
 	l.expect(3, "vm start db --at "+here.name, "ovs-vsctl del-port tap1")
