@@ -10,7 +10,6 @@ import (
 // command that has waited for the move's job go on before the keeper can activate them, and QEMU 7.2 then aborts.
 
 const (
-	domainSetAutostart, domainSetAutostartOnce                  = 29, 450
 	domainBlockResize, domainCoreDump, domainCoreDumpWithFormat = 251, 53, 334
 )
 
