@@ -13,6 +13,7 @@ Each guess tried to tell an old XML from a deliberate swap, and each left a narr
 - **The record** (`vm/libvirt/lastimages.go`) lists each writable disk's chain, from libvirt's status file. Each file has the inode and birth time, or the device's name, that QEMU's descriptors show.
   The hook writes it when a run has begun and when it has ended. The agent and the keeper look every 100 ms in between.
 - **The rule** (`vm/libvirt/bootrule.go`) is one function. The hook calls it at `prepare`, the agent before a reboot's shutdown, before a copy of a stopped domain's disks, and at each save of a definition.
+- **The history** (`vm/libvirt/history.go`) is one set of all the images that the domain has had, each with the image that superseded it. It holds [disks that have been detached](bugs/bug-2004-a-detached-disks-old-image.md) to the rule, and goes with the domain.
 - **The ledger gets the verdict** with the definition, in `StaleImage`. The controller refuses every boot on it. The saved files' identities then hold another host to the very files that were judged.
 
 | Choice | Options | Why |
@@ -40,7 +41,8 @@ A stopped domain's disk that is swapped for another needs `--new-disk` once. So 
 ## The histories
 
 `TestNoBootInADomainsHistoryLosesAWrite` plays snapshots, block copies, commits, pivots, old definitions, resizes, changes of CD, attachments, `virsh undefine`, outages of the agent and the keeper, and moves.
-It boots by `virsh start`, `virsh create`, `ferry vm reboot` and `ferry vm start`, on either host, after a power cut, and from a dead host. QEMU writes to both disks after each step, and each boot must show the last 32 writes.
+It boots by `virsh start`, `virsh create`, `ferry vm reboot` and `ferry vm start`, on either host, after a power cut, and from a dead host. Three seeds of four also detach and attach two SCSI disks, copy one of those between three NBD servers, and start the domain by hand on the other host.
+QEMU writes to each disk after each step, and each boot must show the last 32 writes.
 
 ```sh
 sudo go test ./test -run TestNoBootInADomainsHistory -v -timeout 3h -history-boots 1000

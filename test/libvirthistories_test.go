@@ -24,10 +24,11 @@ import (
 )
 
 // This file plays random histories of an operator's commands, outages, moves and boots on one
-// domain. After each step, the test has QEMU write and flush a number on both disks. Every boot
+// domain. After each step, the test has QEMU write and flush a number on each disk. Every boot
 // must show all those writes, or be refused. See journal/one-rule-for-boots.md.
 //
 // A seed fixes every step: each has dice of its own, and chooses by what has been ordered, not by what came of it.
+// Three seeds of four give a wide history, which also has disks that come and go, and starts by hand on the other host.
 
 var (
 	historyBoots = flag.Int("history-boots", 16, "how many boots the histories of a domain have in all")
@@ -40,8 +41,6 @@ const (
 )
 
 const keeperProgram = "ferry-domain-keeper"
-
-var historyDisks = []string{"vda", "vdb"}
 
 type bootVerdict string
 
@@ -76,7 +75,7 @@ func TestNoBootInADomainsHistoryLosesAWrite(t *testing.T) {
 	t.Parallel()
 	for seed, left := *historySeed, *historyBoots; left > 0; seed, left = seed+1, left-bootsPerHistory {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			h := newHistory(t, count)
+			h := newHistory(t, seed%4 != 1, count)
 			for boots := 0; boots < min(left, bootsPerHistory) && !t.Failed(); {
 				h.write()
 				if h.dice = rand.New(rand.NewPCG(seed, uint64(h.step))); h.dice.IntN(3) > 0 {
@@ -97,6 +96,11 @@ type history struct {
 	saved  func() libvirt.Portable
 	intent func() fleet.Intent
 
+	isWide     bool
+	disks      []string
+	writes     map[string]int                   // by disk
+	lastDrives map[string]libvirtxml.DomainDisk // as each was when it was last written
+
 	here, there *libvirtHost
 	step        int
 	story       []string // since the last boot
@@ -107,8 +111,8 @@ type history struct {
 	outage      bool // no process of Ferry's runs on the domain's host
 }
 
-func newHistory(t *testing.T, count func(string)) *history {
-	h := &history{count: count}
+func newHistory(t *testing.T, isWide bool, count func(string)) *history {
+	h := &history{count: count, isWide: isWide, disks: fixedDisks, writes: map[string]int{}, lastDrives: map[string]libvirtxml.DomainDisk{}}
 	h.libvirtLab, h.here, h.there = newLibvirtLab(t)
 	store, _ := h.openLedger()
 	h.saved = func() libvirt.Portable {
@@ -123,9 +127,12 @@ func newHistory(t *testing.T, count func(string)) *history {
 	devices := `<disk type='file' device='cdrom'><source file='` + h.image("cd0", 'A') + `'/><target dev='hdc'/><readonly/></disk>`
 	h.image("cd1", 'B')
 	h.image("spare", 'C')
-	for _, disk := range historyDisks {
+	for _, disk := range fixedDisks {
 		h.here.sh("qemu-img create -q -f qcow2 %s/%s.0 4M", h.shared, disk)
 		devices += diskXML(h.shared+"/"+disk+".0", "qcow2", disk, "")
+	}
+	if isWide {
+		devices, h.disks = devices+h.makeLooseDisks(), slices.Concat(fixedDisks, looseDisks, looseDisks)
 	}
 	h.here.sh(defineFrom, domainXML("db", devices))
 	h.here.sh("virsh start db")
@@ -146,75 +153,6 @@ func (h *history) nextDefinition() string {
 
 func (h *history) pick(choices ...string) string { return choices[h.dice.IntN(len(choices))] }
 
-// cell is the arguments with which qemu-io writes or checks the number of a step.
-func cell(step int) string { return fmt.Sprintf("-P %d %d 512", step%255+1, (1+step%cells)<<16) }
-
-// latest is cell for the place that every step writes, as a file system does its journal. Without it, an
-// overlay that has been committed would by luck show the later writes to its base.
-func latest(step int) string { return fmt.Sprintf("-P %d 0 512", step%255+1) }
-
-func (h *history) write() {
-	h.step++
-	var orders []string
-	for i := range historyDisks {
-		for _, order := range []string{"write " + cell(h.step), "write " + latest(h.step), "flush"} {
-			orders = append(orders, fmt.Sprintf(`qemu-monitor-command db --hmp 'qemu-io -d /machine/peripheral/virtio-disk%d/virtio-backend "%s"'`, i, order))
-		}
-	}
-	if said := h.here.sh("virsh \"$(cat <<'END'\n%s\nEND\n)\"", strings.Join(orders, ";")); said != "" {
-		h.t.Fatalf("QEMU has not written after %q: %s", h.story, said)
-	}
-}
-
-// hasAllWrites reads the disks of a definition through the backing files that it names.
-func (h *history) hasAllWrites(on *libvirtHost, definition string) bool {
-	var domain libvirtxml.Domain
-	must.Do(h.t, domain.Unmarshal(definition))
-	reads, script := fmt.Sprintf("-c 'read -q %s'", latest(h.step)), ""
-	for step := max(1, h.step-cells+1); step <= h.step; step++ {
-		reads += fmt.Sprintf(" -c 'read -q %s'", cell(step))
-	}
-	for _, drive := range domain.Devices.Disks {
-		if slices.Contains(historyDisks, drive.Target.Dev) {
-			script += fmt.Sprintf("qemu-io -Ur %s 'json:%s'\n", reads, must.Get(json.Marshal(chainOf(drive.Source, drive.BackingStore))))
-		}
-	}
-	return on.succeeds("%s", script)
-}
-
-func topOf(definition, disk string) string {
-	var domain libvirtxml.Domain
-	_ = domain.Unmarshal(definition) // as hasAllWrites has
-	i := slices.IndexFunc(domain.Devices.Disks, func(drive libvirtxml.DomainDisk) bool { return drive.Target.Dev == disk })
-	return domain.Devices.Disks[i].Source.File.File
-}
-
-func chainOf(source *libvirtxml.DomainDiskSource, below *libvirtxml.DomainDiskBackingStore) map[string]any {
-	if source == nil || source.File == nil {
-		return nil
-	}
-	node := map[string]any{"driver": "qcow2", "file": map[string]string{"driver": "file", "filename": source.File.File}}
-	if below != nil {
-		node["backing"] = chainOf(below.Source, below.BackingStore)
-	}
-	return node
-}
-
-func (h *history) snapshot(disks ...string) bool {
-	specs := "--diskspec vdc,snapshot=no"
-	if !h.here.succeeds("virsh domblklist db | grep -w vdc") {
-		specs = ""
-	}
-	for _, disk := range historyDisks {
-		if slices.Contains(disks, disk) {
-			specs += fmt.Sprintf(" --diskspec %s,file=%s/%[1]s.%[3]d", disk, h.shared, h.step)
-		} else {
-			specs += " --diskspec " + disk + ",snapshot=no"
-		}
-	}
-	return h.here.succeeds("virsh snapshot-create-as db --disk-only --no-metadata %s", specs)
-}
-
 // change takes one step that leaves the guest running. libvirt may refuse it, as it does a commit of an image that has no base.
 func (h *history) change() {
 	steps := []string{"old definition", "old definition", "outage", h.pick("resize", "CD", "attach or detach"), h.pick("undefine or define", "outage", "old definition")}
@@ -222,17 +160,20 @@ func (h *history) change() {
 		steps = append(steps, "pivot", "pivot", "pivot", "pivot", "pivot", "abort")
 	} else {
 		steps = append(steps, "snapshot", "snapshot", "snapshot of both", "copy", "commit", "commit", "move")
+		if h.isWide {
+			steps = append(steps, "plug or unplug", "plug or unplug", "plug or unplug", "copy")
+		}
 	}
-	step, disk, done := h.pick(steps...), cmp.Or(h.orderedJob, h.pick(historyDisks...)), true
+	step, disk, done := h.pick(steps...), cmp.Or(h.orderedJob, h.pick(h.disks...)), true
 	virsh := func(format string, args ...any) bool { return h.here.succeeds("virsh "+format, args...) }
 	switch step {
 	case "snapshot":
 		done = h.snapshot(disk)
 	case "snapshot of both":
-		done = h.snapshot(historyDisks...)
+		done = h.snapshot(h.disks...)
 	case "copy":
 		h.orderedJob = disk
-		if done = virsh("blockcopy db %s %s/%[1]s.%[3]d --format qcow2 --transient-job --wait", disk, h.shared, h.step); done {
+		if done = h.copyDisk(disk); done {
 			h.job = disk
 		}
 	case "commit":
@@ -245,6 +186,9 @@ func (h *history) change() {
 		if done = virsh("blockjob db %s --%s", disk, step); done {
 			h.job = ""
 		}
+	case "plug or unplug":
+		disk = h.pick(looseDisks...)
+		done = h.plugOrUnplug(disk)
 	case "resize":
 		done = virsh("blockresize db %s %dK", disk, 4096+64*h.step)
 	case "CD":
@@ -314,8 +258,12 @@ func (h *history) awaitSave() {
 
 // boot ends the domain in one of several ways, has it booted, and judges the outcome.
 func (h *history) boot() {
-	how := h.pick("virsh start", "virsh start", "offline snapshot", "reboot", "start", "start elsewhere", "power cut", "evacuation")
-	if needsAgent := slices.Contains([]string{"reboot", "start", "start elsewhere"}, how); needsAgent {
+	ways := []string{"virsh start", "virsh start", "offline snapshot", "reboot", "start", "start elsewhere", "power cut", "evacuation"}
+	if h.isWide {
+		ways = append(ways, "virsh elsewhere", "virsh elsewhere")
+	}
+	how := h.pick(ways...)
+	if needsAgent := slices.Contains([]string{"reboot", "start", "start elsewhere", "virsh elsewhere"}, how); needsAgent {
 		h.manage()
 	}
 	ferryIsInTime := h.dice.Float64() < 0.7 && !h.outage
@@ -336,7 +284,7 @@ func (h *history) boot() {
 			break
 		}
 		if how == "offline snapshot" {
-			h.snapshot(h.pick(historyDisks...)) // which shows the guest what the offered definition would
+			h.snapshot(h.pick(h.disks...)) // which shows the guest what the offered definition would
 		}
 		virsh("start db")
 	case "reboot":
@@ -347,8 +295,15 @@ func (h *history) boot() {
 	case "start elsewhere":
 		h.ferry("vm", "stop", "db", "--force")
 		ferry("vm", "start", "db", "--at", h.there.name)
+	case "virsh elsewhere":
+		h.ferry("vm", "stop", "db", "--force")
+		offered = h.pick(offered, h.pick(h.definitions...))
+		if said, _ = h.there.attempt("virsh create /dev/stdin <<'END'\n%s\nEND", offered); len(h.there.pids(qemuProgram)) > 0 {
+			h.eventuallyRuns("vm", "adopt", "db", "--at", h.there.name, "--max-silence", "10s")
+		}
 	case "power cut":
 		h.here.cutPower()
+		h.serve(h.here)
 		h.here.boot()
 		h.outage = false
 		h.eventually("Ferry knows that db has ended", func() bool { return h.vm("db").State != "running" })
@@ -357,6 +312,7 @@ func (h *history) boot() {
 		h.here.powerOff()
 		h.eventuallyRuns("host", "down", h.here.name, "--fenced")
 		ferry("vm", "start", "db", "--fenced", "--lose-state")
+		h.serve(h.here)
 		h.here.boot()
 		h.eventuallyRuns("host", "up", h.here.name)
 		h.outage = false
@@ -377,7 +333,7 @@ func (h *history) boot() {
 	case booted:
 		verdict = lossyBoot
 	case !h.hasAllWrites(h.here, offered):
-	case h.job != "" && topOf(offered, h.job) != topOf(truth, h.job):
+	case h.job != "" && h.topOf(offered, h.job) != h.topOf(truth, h.job):
 		verdict = luckyRefusal
 	case hostHasDied && !ferryIsInTime:
 		verdict = unprovenRefusal
