@@ -584,6 +584,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2187: a start passes for a move's own](bug-2187-a-start-while-a-move-is-admitted.md) | Fixed. |
 | [Bug 2188: refused starts keep an arriving guest paused](bug-2188-refusals-pause-an-arriving-guest.md) | Fixed for clients of the door. |
 | [Bugs 2182 and 2185: gaps around `virsh migrate`](bug-2182-gaps-around-virsh-migrate.md) | Open, but for a part of 2185. |
+| [Bug 2117: a run that nobody adopts leaves no record of its images](bug-2117-a-run-that-nobody-adopts.md) | Open. |
 | [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |
 | [Bug 2009: a short freeze lets `--fenced` pass for a live host](bug-2009-a-probe-that-did-not-finish.md) | Fixed. |
 | [Bug 2010: a restore revives a fence that was lifted](bug-2010-a-revived-fence.md) | Fixed. |
