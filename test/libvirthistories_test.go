@@ -218,6 +218,9 @@ func (h *history) change() {
 		if done = h.try("move", "db", "--to", h.there.name).code == 0; done {
 			h.here, h.there = h.there, h.here
 		}
+		if h.isWide { // a start by hand leaves a definition behind, which libvirt gives a domain that has none
+			h.noteTransience()
+		}
 	}
 	if !done {
 		step += " (fails)"
@@ -357,6 +360,10 @@ func (h *history) boot() {
 	if !runs {
 		h.bootFrom(truth)
 	}
+	h.noteTransience()
+}
+
+func (h *history) noteTransience() {
 	h.transient = h.here.succeeds("virsh list --transient --name | grep -x db")
 }
 
