@@ -23,6 +23,9 @@ type knownImage struct {
 	// By names the image that has, or may have, later writes to the same disk.
 	By string `json:"by,omitzero"`
 
+	// Surely means that By is no guess: a run has shown both images in one disk.
+	Surely bool `json:"surely,omitzero"`
+
 	// Written means that the image has been the top of a disk, and so is no template.
 	Written bool `json:"written,omitzero"`
 
@@ -77,7 +80,7 @@ func (h *History) add(image lastImage) {
 func (h History) supersede(old, by string) {
 	for i, k := range h.Images {
 		if (k.String() == old || k.By == old) && k.String() != by {
-			h.Images[i].By = by
+			h.Images[i].By, h.Images[i].Surely = by, k.Surely || k.String() == old
 		}
 	}
 }
@@ -117,7 +120,7 @@ func (h History) with(now sight, files oldFiles) History {
 }
 
 // noteDisk makes a disk's top the latest of its images. One that runs beside the image which
-// superseded it, as a backup that has been attached does, stays superseded.
+// superseded it, as a backup that has been attached does, stays superseded, even once it runs alone.
 func (h History) noteDisk(d lastDisk, now sight, tops map[string]bool) {
 	for _, base := range d.Images[1:] {
 		h.supersede(base.String(), d.top())
@@ -126,11 +129,11 @@ func (h History) noteDisk(d lastDisk, now sight, tops map[string]bool) {
 		h.supersede(l.String(), d.top())
 	}
 	top := h.find(d.top())
-	if !tops[top.By] {
-		if later := h.find(top.By); later != nil && later.By == "" && top.Target == "" { // as after a commit, or by --new-disk
+	if top.Target == "" && !tops[top.By] {
+		if later := h.find(top.By); later != nil && later.By == "" { // as after a commit, or by --new-disk
 			later.By = d.top()
 		}
-		top.By = ""
+		top.By, top.Surely = "", false
 	}
 	top.Written, top.Target, top.Left, top.Doubtful = true, d.Target, now.ended, false
 }

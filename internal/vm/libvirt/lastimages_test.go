@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -72,6 +73,14 @@ func (d *recordedDomain) play(steps string) (refusal error) {
 			d.write(to, must.Get(os.ReadFile(filepath.Join(d.dir, from))), 0)
 		case "append":
 			d.write(rest, []byte(rand.Text()), 4096)
+		case "attach":
+			_, drive, _ := strings.Cut(d.definition(rest), "<devices>")
+			d.numbered--
+			refusal = d.CheckAttach(recordedDB, drive)
+		case "put-back":
+			time.Sleep(20 * time.Millisecond) // files have a coarser clock
+			must.Do(d, d.play("copy "+rest+" copy"))
+			must.Do(d, os.Rename(filepath.Join(d.dir, "copy"), filepath.Join(d.dir, rest)))
 		case "remove":
 			must.Do(d, os.Remove(filepath.Join(d.dir, rest)))
 		case "new-disk":

@@ -5,10 +5,35 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"libvirt.org/go/libvirtxml"
 )
 
 // This file holds a boot to a domain's History: no disk has a superseded image, unless the boot has
 // the later image too. That holds however long ago, and on whichever host, the domain left the disk.
+
+// CheckAttach fails if a running domain would get an image that has surely been superseded. It passes any other device.
+// It refuses less than the rule for boots, since a manager that attaches a volume has no --new-disk.
+func (r Recorder) CheckAttach(domain Marker, device string) error {
+	var drive libvirtxml.DomainDisk
+	if drive.Unmarshal(device) != nil || !keepsWrites(drive) {
+		return nil
+	}
+	last, err := r.lastOf(domain)
+	if last == nil || last.hasEnded() {
+		return err
+	}
+	b, d := boot{lastImages: last, old: oldFilesOf(last.User)}, bootDisk{drive.Target.Dev, r.layersAtBoot(last.User, drive), true}
+	for _, running := range last.Disks {
+		b.disks = append(b.disks, bootDisk{layers: []layer{running.Images[0].layer}})
+	}
+	b.disks = append(b.disks, d)
+	if _, old := b.uppermostKnown(d); old != nil && old.Surely && b.checkNotSuperseded(d) != nil {
+		return fmt.Errorf("the guest last wrote the disk of %s to %s. Attach that image first or instead, or attach this one read-only. "+
+			"To do without those writes, attach it with --config, and boot the domain with `ferry vm start %s --new-disk`", old.layer, old.By, domain.Name)
+	}
+	return nil
+}
 
 // checkNotSuperseded goes by the uppermost of a disk's images that the domain has had.
 func (b boot) checkNotSuperseded(d bootDisk) error {
@@ -23,7 +48,7 @@ func (b boot) checkNotSuperseded(d bootDisk) error {
 	case old.By == "":
 		return nil
 	}
-	if later := b.History.find(old.By); later != nil && (b.has(*later) || b.isMadeAnew(d.layers[depth], *old, *later)) {
+	if later := b.History.find(old.By); later != nil && (b.has(*later) || b.isMadeAnew(d.layers[depth], *old, *later) || depth > 0 && b.isRenamed(d.layers[0], *later)) {
 		return nil
 	}
 	return fmt.Errorf("its next boot would open %s, but the guest last wrote that disk to %s; name that image in its definition", old.layer, old.By)
@@ -84,11 +109,22 @@ func (b boot) has(image knownImage) bool {
 // That is a new file, or a base into which the overlay was merged before it was deleted.
 func (b boot) isMadeAnew(l layer, old, later knownImage) bool {
 	now, err := b.sight(l.Path)
-	if err != nil || !later.isDetached() || max(now.modified, now.id.Born) <= later.Left.UnixNano() {
+	if err == nil && now.id.Device != "" && old.File.Device != "" { // a device's path is used again for any other
+		return now.id.Device != old.File.Device
+	} else if err != nil || !later.isDetached() || max(now.modified, now.id.Born) <= later.Left.UnixNano() {
 		return false
 	}
 	isAnotherFile := old.File.isKnown() && !now.id.is(old.File)
-	return isAnotherFile || later.Qcow2 && b.old.isMissing(later.Path)
+	if b.old.isMissing(later.Path) {
+		return isAnotherFile || later.Qcow2
+	}
+	return isAnotherFile && b.old.compare(later.layer, l) == unrelated // or else it may be a copy that was put back
+}
+
+// isRenamed reports whether an unknown overlay stands for a detached one that has left its path, as after `mv` or a compaction.
+func (b boot) isRenamed(overlay layer, later knownImage) bool {
+	now, err := b.sight(overlay.Path)
+	return err == nil && later.isDetached() && b.old.isMissing(later.Path) && (now.id.is(later.File) || !b.User.isEmptyOverlay(overlay))
 }
 
 // returns reports whether a disk is one that was detached, and of which a disk that is gone is no copy.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -13,12 +14,13 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// Bugs 1881, 2004 and 2111.
+// Bugs 1881, 2004, 2111, 2200, 2202 and 2204.
 func TestASupersededImageIsNeverForgotten(t *testing.T) {
 	const (
-		copied   = "fill os; fill a; fill other; virsh vda=os vdb=a; copy a b; switch vda=os vdb=b; "
-		detached = copied + "switch vda=os; end; "
-		older    = "last wrote"
+		copied     = "fill os; fill a; fill other; virsh vda=os vdb=a; copy a b; switch vda=os vdb=b; "
+		detached   = copied + "switch vda=os; end; "
+		identified = "fill os; fill a; virsh vda=os vdb=a; end; virsh vda=os vdb=a; copy a b; switch vda=os vdb=b; switch vda=os; end; " // a run's end notes the inodes
+		older      = "last wrote"
 	)
 	for name, test := range map[string]struct{ steps, refusal string }{
 		"after a detach":                  {detached + "ferry vda=os vdb=a", older},
@@ -34,14 +36,21 @@ func TestASupersededImageIsNeverForgotten(t *testing.T) {
 		"after a switch that nobody saw":  {"fill os; fill a; virsh vda=os vdb=a; unseen vda=os vdb=b; unseen vda=os; end; virsh vda=os vdb=a", "has not seen"},
 		"after it ran beside its copy":    {copied + "switch vda=os vdb=b vdc=a; end; virsh vda=os vdb=a", older},
 		"an image that --new-disk left":   {detached + "new-disk vda=os vdb=a; switch vda=os; end; virsh vda=os vdb=b", older},
+		"after it outstayed its copy":     {copied + "switch vda=os vdb=b vdc=a; unseen vda=os vdc=a; unseen vda=os; end; virsh vda=os vdb=a", older},
+		"after it was put back":           {identified + "put-back a; ferry vda=os vdb=a", older},
+		"by a live attach":                {copied + "switch vda=os; attach vdb=a", older},
 
-		"the last image":                      {detached + "ferry vda=os vdb=b", ""},
-		"the last image in place of a disk":   {detached + "virsh vda=os vdc=other; end; ferry vda=os vdb=b", ""},
-		"the last image after a new disk":     {detached + "virsh vda=os vdb=other; switch vda=os; end; ferry vda=os vdb=b", ""},
-		"a new disk":                          {detached + "ferry vda=os vdb=other", ""},
-		"an old image beside the last":        {detached + "ferry vda=os vdb=b vdc=a", ""},
-		"an old image that --new-disk took":   {detached + "new-disk vda=os vdb=a; switch vda=os; end; ferry vda=os vdb=a", ""},
-		"an old image that has been attached": {copied + "switch vda=os; switch vda=os vdb=a; end; ferry vda=os vdb=a", ""},
+		"a live attach of the last image":               {copied + "switch vda=os; attach vdb=b", ""},
+		"a live attach beside the last image":           {copied + "attach vdc=a", ""},
+		"a live attach of a clone's source":             {copied + "switch vda=os; copy b c; switch vda=os vdc=c; switch vda=os; attach vdb=b", ""},
+		"a new file at an old path":                     {identified + "put-back a; fill a; ferry vda=os vdb=a", ""},
+		"the last image":                                {detached + "ferry vda=os vdb=b", ""},
+		"the last image in place of a disk":             {detached + "virsh vda=os vdc=other; end; ferry vda=os vdb=b", ""},
+		"the last image after a new disk":               {detached + "virsh vda=os vdb=other; switch vda=os; end; ferry vda=os vdb=b", ""},
+		"a new disk":                                    {detached + "ferry vda=os vdb=other", ""},
+		"an old image beside the last":                  {detached + "ferry vda=os vdb=b vdc=a", ""},
+		"an old image that --new-disk took":             {detached + "new-disk vda=os vdb=a; switch vda=os; end; ferry vda=os vdb=a", ""},
+		"an old image that was attached round the door": {copied + "switch vda=os; switch vda=os vdb=a; end; ferry vda=os vdb=a", ""},
 
 		"a detached disk's old server":     {"virsh vda=nbd:x:; switch vda=nbd:y:; switch; end; virsh vda=nbd:x:", older},
 		"the old server by another name":   {"virsh vda=nbd:x:; switch vda=nbd:y:; end; virsh vda=nbd:x.example:", older},
@@ -53,6 +62,22 @@ func TestASupersededImageIsNeverForgotten(t *testing.T) {
 				t.Errorf("the rule says %v, and should say %q", err, test.refusal)
 			}
 		})
+	}
+}
+
+// Bug 2203. The copy has another inode, so it is known only by its base, as a renamed file is on storage that tells no birth.
+func TestADetachedOverlayMayBeRenamed(t *testing.T) {
+	for work, boots := range map[string]bool{
+		"cp b c; rm b": true,
+		"cp b c":       false,
+		"qemu-img create -q -f qcow2 -F raw -b $PWD/a c; rm b": false,
+	} {
+		d := newRecordedDomain(t)
+		must.Do(t, d.play("fill os; fill a; virsh vda=os vdb=a; switch vda=os vdb=b; switch vda=os; end"))
+		must.Get(exec.Command("sh", "-ec", "cd "+d.dir+"; qemu-img create -q -f qcow2 -F raw -b $PWD/a b; qemu-io -c 'write 0 512' b; "+work).Output())
+		if err := d.CheckBoot(recordedDB, strings.Replace(d.definition("vdb=c vda=os"), "raw", "qcow2", 1)); (err == nil) != boots {
+			t.Errorf("after %s, the rule says %v", work, err)
+		}
 	}
 }
 

@@ -99,6 +99,9 @@ func (g guardedCall) change(forward func() *frame) *frame {
 	if owner := g.findHeir(); owner != "" {
 		return g.refuse("%s is now a domain of %s, and Ferry is about to remove this host's definition; repeat the command there", g.domain.Name, owner)
 	}
+	if err := g.checkAttach(); err != nil {
+		return g.refuse("the disk was not attached: %v", err)
+	}
 	switches := g.effect == switchesImages
 	errIntent := g.intend()
 	if errIntent != nil && !g.adoptions.Stays(g.domain.UUID) {
