@@ -585,6 +585,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2188: refused starts keep an arriving guest paused](bug-2188-refusals-pause-an-arriving-guest.md) | Fixed for clients of the door. |
 | [Bugs 2182 and 2185: gaps around `virsh migrate`](bug-2182-gaps-around-virsh-migrate.md) | Open, but for a part of 2185. |
 | [Bug 2117: a run that nobody adopts leaves no record of its images](bug-2117-a-run-that-nobody-adopts.md) | Open. |
+| [Bug 2116: a former host refuses a domain's true image](bug-2116-a-former-hosts-record.md) | Fixed. |
+| [Bug 2200: a live attach brings a disk back on its old image](bug-2200-an-attach-of-an-old-image.md) | Fixed. |
+| [Bug 2201: an offline migration makes a domain's old image the last](bug-2201-an-offline-migration.md) | Fixed. |
+| [Bug 2202: a superseded base boots once it has been copied back to its path](bug-2202-a-base-that-is-put-back.md) | Fixed. |
+| [Bug 2203: a detached disk's last image is refused once it is renamed](bug-2203-a-renamed-detached-overlay.md) | Fixed. |
+| [Bug 2204: an old image that outstays its successor is no longer superseded](bug-2204-an-image-that-outstays-its-successor.md) | Fixed. |
 | [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |
 | [Bug 2009: a short freeze lets `--fenced` pass for a live host](bug-2009-a-probe-that-did-not-finish.md) | Fixed. |
 | [Bug 2010: a restore revives a fence that was lifted](bug-2010-a-revived-fence.md) | Fixed. |

@@ -62,11 +62,7 @@ func Run(operation string, markers libvirt.Markers, id string, input io.Reader) 
 		if d.Markers.IsAdmitting(d.UUID) {
 			return d.noteAdmission() // its keeper has emptied the record
 		}
-		if err := files.NoteManner(d.UUID, claim.Migrated); err != nil || !d.isAdopted() {
-			return err
-		}
-		_, err := d.recorder().Forget(d.UUID, libvirt.History{Images: d.recorder().History(d.marker()).Images})
-		return err
+		return files.NoteManner(d.UUID, claim.Migrated)
 	}
 	return fmt.Errorf("libvirt's hook has no operation %q", operation)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -21,20 +22,31 @@ func (d Domain) prepare() error {
 	if d.takeAdmission() {
 		manner = claim.Admitted
 	}
-	if err := d.newStart(manner).awaitClaims(); err != nil {
+	s := d.newStart(manner)
+	if err := s.awaitClaims(); err != nil {
 		files.EndStart(d.UUID)
 		return err
 	}
 	if !d.isAdopted() {
 		return nil
 	}
-	if manner != claim.Admitted {
+	if manner == claim.Migrated { // the guest brings its own images. An offline migration brings no guest, and has no `prepare`.
+		if _, err := d.recorder().Forget(d.UUID, libvirt.History{Images: d.recorder().History(d.marker()).Images}); err != nil {
+			return err
+		}
+	} else if manner != claim.Admitted && !s.wasJudgedByOwner() {
 		if err := d.recorder().CheckStart(d.marker(), string(d.Definition)); err != nil {
 			return fmt.Errorf("%s was not started: %w. %s", d.Name, err, d.recorder().Overrule(d.marker()))
 		}
 	}
 	d.Adoptions.NoteUndefined(d.UUID, false)
 	return d.Adoptions.EndImageLog(d.UUID)
+}
+
+// wasJudgedByOwner reports whether another host has the domain, and has passed its images. A record here is then from before it left.
+func (s *start) wasJudgedByOwner() bool {
+	record := s.records[s.Name]
+	return record.UUID == s.UUID && record.Record == claim.Elsewhere && slices.Contains(s.granted, s.Name)
 }
 
 // awaitClaims returns once the start may go on, or is refused.
