@@ -70,4 +70,8 @@ Two of the six named a committed overlay, which showed its base's later writes o
 One came after the test had taken a definition for saved that lacked the last intent. It now waits for that too.
 Once, at a load of over 200, `virsh dumpxml` got no answer for 60 s, soon after a commit had ended (seed 17). That is not traced.
 
+With wide histories, 15 seeds ran to their end: 240 boots, no lost write, and one needless refusal, after a change that a dead host had not reported. Of those, 224 came before bugs 2200 to 2204 were fixed.
+Two more seeds were cut short by the test's own mistake, since repaired. Some 90 earlier boots had shown bugs [2113](bugs/bug-2113-the-disks-of-a-start-are-cut-short.md) and [2116](bugs/bug-2116-a-former-hosts-record.md).
+A boot takes about 12 s with three labs on four cores.
+
 After the first version, three existing checks showed ordinary work that the histories lack: a disk swapped with `virsh` alone, an image moved to other storage with `mv`, and an agent that sees another `/etc` than libvirt.
