@@ -591,6 +591,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, what that 
 | [Bug 2202: a superseded base boots once it has been copied back to its path](bug-2202-a-base-that-is-put-back.md) | Fixed. |
 | [Bug 2203: a detached disk's last image is refused once it is renamed](bug-2203-a-renamed-detached-overlay.md) | Fixed. |
 | [Bug 2204: an old image that outstays its successor is no longer superseded](bug-2204-an-image-that-outstays-its-successor.md) | Fixed. |
+| [Bug 2206: a snapshot under a former overlay's name frees that overlay's base](bug-2206-a-reused-overlay-name.md) | Fixed. |
 | [Bug 1881: an old XML boots an old image on another host](bug-1881-an-old-xml-on-another-host.md) | Fixed, unless Ferry has no current record of the images. |
 | [Bug 2009: a short freeze lets `--fenced` pass for a live host](bug-2009-a-probe-that-did-not-finish.md) | Fixed. |
 | [Bug 2010: a restore revives a fence that was lifted](bug-2010-a-revived-fence.md) | Fixed. |

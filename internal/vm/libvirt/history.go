@@ -69,10 +69,25 @@ func (h History) find(name string) *knownImage {
 func (h *History) add(image lastImage) {
 	image.Index = 0
 	known := h.find(image.String())
+	if known != nil && known.isDetached() && known.File.isKnown() && image.File.isKnown() && !known.File.is(image.File) {
+		h.retire(known) // the new file may be of any other disk
+		known = nil
+	}
 	if known == nil {
 		h.Images = append(h.Images, knownImage{layer: image.layer, File: image.File})
 	} else if known.layer = image.layer; image.File.isKnown() {
 		known.File = image.File
+	}
+}
+
+// retire frees an image's name. The images that it has superseded still need it.
+func (h History) retire(image *knownImage) {
+	name := image.String()
+	image.Name, image.Path = "the file that used to be "+image.Name, ""
+	for i, k := range h.Images {
+		if k.By == name {
+			h.Images[i].By = image.String()
+		}
 	}
 }
 

@@ -144,3 +144,22 @@ func TestABootLooksAtNoOldImageOnAShareThatHasStalled(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2206. A backup of vda makes its overlay where that of the detached vdb was, and commits it.
+func TestAnotherFileAtADetachedImagesPathFreesNoOlderImage(t *testing.T) {
+	image := func(name string, inode uint64) lastImage {
+		return lastImage{layer: layer{Name: name}, File: fileID{Inode: inode}}
+	}
+	system, h := lastDisk{"vda", []lastImage{image("os", 1)}}, History{}
+	for _, disks := range [][]lastDisk{
+		{system, {"vdb", []lastImage{image("b", 3), image("a", 2)}}},
+		{system},
+		{{"vda", []lastImage{image("b", 4), image("os", 1)}}},
+		{system},
+	} {
+		h = h.with(sight{disks: disks, isSameRun: true}, oldFilesOf(User{}))
+	}
+	if later := h.find(h.find("a").By); later == nil || later.File.Inode != 3 {
+		t.Errorf("the base counts as superseded by %+v", later)
+	}
+}
