@@ -146,7 +146,9 @@ func TestAGuestOnCephComesBackToItsReleasedCopy(t *testing.T) {
 		if !soon(func() bool { return isFrozen(qemu) && !here.succeeds(isSealed) }) {
 			t.Error("the released copy's libraries do not run")
 		}
-		there.sh("virsh destroy db")
+		if said, err := there.attempt("virsh destroy db"); err == nil || !strings.Contains(said, "only that copy has been destroyed") {
+			t.Error("virsh has said:", said)
+		}
 	})
 	l.moveUntil(struck)
 	l.try("attach", "struck")
