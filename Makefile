@@ -211,4 +211,5 @@ generate-ebpf:
 # docs rewrites the references from the code. The metrics' needs a lab, and so root.
 docs:
 	go test ./internal/cli -run Reference -update
+	go test ./cmd/ferry -run Readme -update
 	go test ./test -run Metrics -update

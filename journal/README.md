@@ -184,6 +184,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
 | [What the fixes since 8d6a4501 cost](cost-of-the-fixes.md) | No drain is measurably slower. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
+| [Runs of the gate since 29194079](runs-of-the-gate.md) | Every stage runs whatever fails, and each failure gets a cause. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
 | [Leads on the promises of time](leads-on-promises-of-time.md) | Which late routes, slowdowns and lost requests came again when they were played again. |
