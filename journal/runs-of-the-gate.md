@@ -24,14 +24,17 @@ Three rows were played on five crowded cores, with every process frozen for up t
 The other two were of `hot-and-cold`, and shared their cores with more labs. The one that was read sent 10 to 20 MB/s from its start, and moved two VMs of sixteen.
 
 A freeze of over 1.5 s aborts every open move, so `hot-and-cold` needed 29 to 48 attempts for 16 VMs in five runs that succeeded, and 90 in that one. Not counting a host's own stall against its peer's heartbeats was considered,
-but it helps only if both hosts freeze together, as on a test machine. **Whether too many moves open after a stall is not settled:** these runs were short of CPU throughout, so they cannot tell.
+but it helps only if both hosts freeze together, as on a test machine.
+
+On seven cores of its own, under the same stalls, `hot-and-cold` drained five times of five, in 11 to 21 s and 17 to 32 attempts. So stalls alone did not make Ferry thrash.
+**Whether it opens too many moves when it is also short of CPU is not settled.**
 
 ## The runs
 
 | Commit | Machine | Result | Causes |
 | --- | --- | --- | --- |
 | b77f46b5 | Beside many other labs, at a load of 150 to 300 | Every stage before the last passed. The last was stopped after 49 minutes, with one failure. | `TestMovesOfADomainLoseNoRequest`: [bug 2210](bugs/bug-2210-a-starved-guest-gets-a-frame-twice.md), which is open. |
-| The first merge of the fixes of bugs 2001 to 2018; only the labs of libvirt, rollouts and fences | The same | Eleven failures | Nine came while the machine's disk was nearly full, so that Ferry kept the rest in reserve; four of those were read. `TestNoGuestFallsIntoThePortOfAnotherDomain` raced with the old copy's end. `TestAGuestOnCephComesBackToItsReleasedCopy` expected the false success of bug 2038. |
+| The first merge of the fixes of bugs 2001 to 2018; only the labs of libvirt, rollouts and fences | The same | Eleven failures | Nine came while the machine's disk was nearly full, so that Ferry kept the rest in reserve. `TestNoGuestFallsIntoThePortOfAnotherDomain` raced with the old copy's end. `TestAGuestOnCephComesBackToItsReleasedCopy` expected the false success of bug 2038. |
 
 ## Not done
 

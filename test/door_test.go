@@ -208,8 +208,12 @@ func TestVirshStartsNoSecondCopyOnAnotherHost(t *testing.T) {
 	there.sh("cat >/run/db.xml <<'END'\n%s\nEND\nvirsh define /run/db.xml", domainXML("db", disk))
 	wantRefusals := func(reason string) {
 		t.Helper()
+		var starts sync.WaitGroup
 		for _, start := range []string{"create /run/db.xml", "start db", "restore " + l.shared + "/memory"} {
-			there.wantNoCopy(reason, "virsh "+start)
+			starts.Go(func() { there.wantRefusal(reason, "virsh "+start) })
+		}
+		if starts.Wait(); len(there.pids(qemuProgram)) > 0 {
+			t.Fatal("a second copy runs")
 		}
 	}
 	wantRefusals("running on r0h0")

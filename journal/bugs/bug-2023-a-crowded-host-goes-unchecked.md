@@ -13,4 +13,6 @@ A larger limit was rejected: it would only move the bug, and let a host take mor
 
 **What is left.** A real drain still goes ahead if a host does not answer in time, since it may be an emergency, and each move makes the same checks. Destinations are still asked in one call, whose answer is short.
 
+The review's own script still fails: it needs a domain that cannot move, and suspends one for that, but a paused domain now moves. Its dry run of 80 domains passes. The drain that followed missed its 45 s on a crowded machine.
+
 **Test.** `TestEveryVMOfACrowdedHostIsChecked`, which failed without the fix.
