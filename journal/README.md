@@ -254,6 +254,7 @@ Each numbered bug has an entry in [its own index](bugs/README.md). These entries
 | [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
 | [Bugs that are open after the fixes to 8d6a4501](open-after-8d6a4501.md) | Open. |
+| [What is open after the fixes of bugs 2001 to 2018](open-after-the-claims.md) | Open. |
 | [The leads of two reviews of local disks](leads-on-local-disks.md) | Most are fixed, and one refusal stays. |
 | [Leads on the controller's orders and answers](leads-of-the-controller.md) | Nine were bugs, and are fixed. |
 | [The leads of the reviews of clients and of routes](leads-on-clients-and-routes.md) | Eight were bugs, and are fixed. |

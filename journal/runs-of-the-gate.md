@@ -35,6 +35,7 @@ On seven cores of its own, under the same stalls, `hot-and-cold` drained five ti
 | --- | --- | --- | --- |
 | b77f46b5 | Beside many other labs, at a load of 150 to 300 | Every stage before the last passed. The last was stopped after 49 minutes, with one failure. | `TestMovesOfADomainLoseNoRequest`: [bug 2210](bugs/bug-2210-a-starved-guest-gets-a-frame-twice.md), which is open. |
 | The first merge of the fixes of bugs 2001 to 2018; only the labs of libvirt, rollouts and fences | The same | Eleven failures | Nine came while the machine's disk was nearly full, so that Ferry kept the rest in reserve. `TestNoGuestFallsIntoThePortOfAnotherDomain` raced with the old copy's end. `TestAGuestOnCephComesBackToItsReleasedCopy` expected the false success of bug 2038. |
+| 3b7609f2 | 32 cores, and nothing else | **Every stage passed,** in 39 minutes with a warm build cache. | |
 
 ## Not done
 
