@@ -29,6 +29,5 @@ The test of bug 2160 begins too late to show bug 2205. Bugs 2181, 2188 and 2201 
 ## Not reached
 
 - Histories that start domains anywhere under faults, and 760 of the 1,000 boots.
-- An upgrade of real hosts from 29194079. Labs were upgraded from it, with stand-ins and domains.
 - The claim on modular daemons or libvirt 11. It admits a move's start by libvirtd's thread.
 - A false `--fenced` with no fence agent, a rollback of storage, and most losses after a wipe or a restore: see [the premises](../docs/promises.md#premises).

@@ -37,6 +37,9 @@ On seven cores of its own, under the same stalls, `hot-and-cold` drained five ti
 | The first merge of the fixes of bugs 2001 to 2018; only the labs of libvirt, rollouts and fences | The same | Eleven failures | Nine came while the machine's disk was nearly full, so that Ferry kept the rest in reserve. `TestNoGuestFallsIntoThePortOfAnotherDomain` raced with the old copy's end. `TestAGuestOnCephComesBackToItsReleasedCopy` expected the false success of bug 2038. |
 | 3b7609f2 | 32 cores, and nothing else | **Every stage passed,** in 39 minutes with a warm build cache. | |
 
+Outside the gate, 3b7609f2 passed these once each: the demo, 17 long lab tests of starts, boots and evacuations, and `make test-upgrade FROM=29194079`.
+`rack-slice` drained in 1.20 times its wire bound and lost no request, but failed its limit on silence: 33.8 ms at the 99th percentile against 20, beside 14.6 for a VM that stayed.
+
 ## Not done
 
 - The older lab tests have not been repeated under `make stress`. Only those that are new or changed since 2439afe0 have.
